@@ -99,7 +99,8 @@ def test_without_no_kill_a_drained_node_must_stay_on(slurm):
 
 def test_with_no_kill_only_the_node_of_the_script_must_stay_on(slurm):
     accounting = slurm.ferry.make_directory(slurm.ferry.root / "bin") / "sacct"
-    accounting.write_text("#!/bin/sh\necho sbatch --wait script\n")
+    # As in a job's first seconds, the first answer is empty.
+    accounting.write_text("#!/bin/sh\n[ ! -e asked ] || echo sbatch --wait script\n: >asked\n")
     accounting.chmod(0o755)
     script = slurm.ferry.directory / "script"
     script.write_text(f"#!/bin/sh\n#SBATCH --nodes=4 --no-kill\nPATH={accounting.parent}:$PATH\n"

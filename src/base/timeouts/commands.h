@@ -47,6 +47,11 @@ constexpr Duration local_agent_drain = 10min;
 constexpr Duration stop = 60s;
 // How long to wait for one of Slurm's commands. A controller that hangs must not hold up a launch.
 constexpr Duration slurm_query = 20s;
+// How long after a job's start a launch waits for Slurm's accounting to know the job. The
+// controller sends new jobs there every 5 s.
+constexpr Duration slurm_accounting_lag = 10s;
+// The interval between the questions meanwhile, each of which is a query of the site's database.
+constexpr Duration slurm_accounting_poll_interval = 500ms;
 // How long a command asks the job for addresses that no name server gives, before it dials the old.
 constexpr Duration addresses_from_job = 3s;
 // The interval between checks of whether a launcher under Slurm is in touch with its job. While it

@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "base/log.h"
 #include "base/text.h"
+#include "base/timeouts/commands.h"
 #include "image/proc.h"
 #include "scheduler/slurm/commands.h"
 #include "scheduler/variables.h"
@@ -37,6 +39,7 @@ struct BatchHost {
   std::string name;
   bool runs_script = false;
   bool manages_steps = false;  // and no other node takes that over if it is lost
+  Duration job_age{};
 };
 
 Result<BatchHost> find_batch_host() {
@@ -45,7 +48,10 @@ Result<BatchHost> find_batch_host() {
   const auto names = slurm::values_in(job, "BatchHost");
   const auto flags = slurm::values_in(job, "BatchFlag");
   if (names.empty() || flags.empty()) return fail("Slurm names no batch host");
-  return BatchHost{std::string(names.front()), flags.front() != "0", slurm::has_step_manager(job)};
+  const auto starts = slurm::values_in(job, "StartTime");
+  const auto start = starts.empty() ? std::nullopt : parse_number<std::time_t>(starts.front());
+  return BatchHost{std::string(names.front()), flags.front() != "0", slurm::has_step_manager(job),
+                   std::chrono::seconds(start ? std::max(std::time(nullptr) - *start, 0L) : 0)};
 }
 
 // The nearest of this process's ancestors whose file in /proc has that text.
@@ -88,15 +94,28 @@ bool sbatch_was_asked_for_no_kill(const std::string& job) {
       ask(slurm::command({"scontrol", "write", "batch_script", job, "-"})).value_or(""));
 }
 
+// In a job's first seconds, sacct succeeds and prints nothing. Without accounting it fails.
+Result<std::string> find_submit_line(const std::string& job, Duration job_age) {
+  const auto sacct = slurm::command({"sacct", "--noheader", "--parsable2", "--allocations",
+                                     "--format=SubmitLine", "--jobs=" + job});
+  const Instant limit = Clock::now() + timeouts::slurm_accounting_lag - job_age;
+  Result<std::string> line = ask(sacct);
+  while (line && line->empty()) {
+    std::this_thread::sleep_for(timeouts::slurm_accounting_poll_interval);
+    line = ask(sacct);
+    if (Clock::now() >= limit) break;
+  }
+  return line;
+}
+
 // The command line takes precedence over the environment, and that over the script. So neither
 // counts unless the command line is known, from salloc itself or from Slurm's accounting.
-bool finds_no_kill(bool is_batch_job) {
+bool finds_no_kill(bool is_batch_job, Duration job_age) {
   if (const auto salloc = is_batch_job ? std::nullopt : find_ancestor("comm", "\nsalloc\n"))
     return salloc_has_no_kill(*salloc);
   const std::string job = variable("SLURM_JOB_ID");
   const char* value = std::getenv("SALLOC_NO_KILL");
-  const auto line = ask(slurm::command({"sacct", "--noheader", "--parsable2", "--allocations",
-                                        "--format=SubmitLine", "--jobs=" + job}));
+  const auto line = find_submit_line(job, job_age);
   if (!line || line->find(is_batch_job ? "sbatch" : "salloc") == line->npos ||
       may_turn_off_no_kill(*line))
     return false;
@@ -162,7 +181,7 @@ bool turns_on_no_kill(std::string_view command_line) {
 void mark_needed_nodes(std::span<protocol::NodeSpec> nodes, bool assume_no_kill) {
   const BatchHost host = find_batch_host().value_or(BatchHost());
   const std::string batch_host = host.runs_script || host.manages_steps ? host.name : "";
-  const bool no_kill = assume_no_kill || finds_no_kill(host.runs_script);
+  const bool no_kill = assume_no_kill || finds_no_kill(host.runs_script, host.job_age);
   // This host has the script too, or salloc's shell. A host file may know it by its own name.
   utsname own{};
   uname(&own);
