@@ -129,7 +129,7 @@ void print_usage(std::FILE* stream, std::span<const Subcommand> subcommands) {
   fmt::print(stream, "Runs an MPI job whose ranks can move to other machines while it runs\n");
   fmt::print(stream, "Usage: ferry COMMAND [OPTIONS] | --help | --version\n\nCommands:\n");
   for (const Subcommand& subcommand : subcommands) {
-    fmt::print(stream, "  {:<8}  {}\n", subcommand.name, subcommand.summary);
+    fmt::print(stream, "  {:<9}  {}\n", subcommand.name, subcommand.summary);
   }
 }
 

@@ -248,11 +248,12 @@ Result<Plan> make_plan(RunOptions options) {
   plan.spec.rules = rules_for(options, nodes.launcher);
   plan.spec.agents = std::move(agents);
   if (!nodes.gone.empty()) {
-    plan.notes.push_back(fmt::format("{} {}; this job has {} nodes, of which {} start empty",
+    const std::string spares =
+        nodes.spares == 0 ? "and no spare" : fmt::format("of which {} start empty", nodes.spares);
+    plan.notes.push_back(fmt::format("{} {}; this job has {} nodes, {}",
                                      nodes.places.avoided.empty() ? "the allocation no longer has"
                                                                   : "the script goes on without",
-                                     compress_hostlist(nodes.gone), nodes.hosts.size(),
-                                     nodes.spares));
+                                     compress_hostlist(nodes.gone), nodes.hosts.size(), spares));
   }
   if (fitted) {
     plan.notes.push_back(
