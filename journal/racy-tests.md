@@ -174,3 +174,9 @@ The case is unchanged, and no other forces this order.
 
 `Trees.AScriptThatStartsProgramsAllTheTime` failed once under TSan, and then passed 32 runs. Its shell closes pipes all the time, and each of the three looks at the running process had met a descriptor that closed during the look.
 Such a descriptor was already skipped while the list was made. It now is when it is described too, since the freeze looks at all again. The test is unchanged.
+
+## A fault before a node's first report
+
+`test_a_fault_during_mpi_init_that_heals_in_time_costs_only_time[mute-2]` failed once. Its logs show that the node was muted after it had found its parent, and before the root had answered.
+The job was stopped 30 s after its start, which is the limit for a node that has never reported. The status calls such a node "starting", and the test waited for "lost", so it never healed the fault.
+It now waits until every node has reported before it strikes. Its limits and assertions are as before.

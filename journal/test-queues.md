@@ -32,6 +32,14 @@ The cause of that rise is not traced. The candidates are the agent's digests of 
 
 In the run of the table, the build takes 90 s. The limit is now the three computing lanes, whose 131 CPU-minutes share 8 CPUs until `jobs` ends: ASan's lane took 834 s, lint 738 and TSan's 666. **The goal of 15 minutes from nothing is missed by half a minute.**
 
+## Two phases
+
+Later, two runs in a row on a quiet machine failed four and two of about 4,500 tests, each time others. `jobs` then took 295 CPU-minutes in 1,085 s on 24 CPUs, beside 38 for the other waiting stages and three compilers' lanes on the same disk.
+That is about three quarters of those CPUs on average, and the load reached 185 in bursts. Each such failure had a cause of its own, and was mended. But all were races that only a starved process loses, and more of them must be expected.
+
+So the compiling stages now run first, on half of the CPUs each, and the tests then have the whole machine. The wide queue has 0.75 places for each CPU, and the other admits loads of 0.35. No test's limit has changed.
+This gives up the goal of 15 minutes, which 510 CPU-minutes on 32 cores could not meet in any order.
+
 ## What went wrong
 
 - **Equal pids collide.** The first version gave each test its own pids, mounts and IPC, and the host's `/dev/shm`. Some 20 reference runs under plain `mpirun` then died of SIGSEGV or hung. Every `mpirun` had pid 4 or so, and so the same job id and the same names for its segments. Each test now has its own `/dev/shm`.

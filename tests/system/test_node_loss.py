@@ -105,6 +105,7 @@ def test_a_fault_during_mpi_init_that_heals_in_time_costs_only_time(ferry, clust
     job = nodes.start("-n", 3, "--node-timeout", 20, "sh", "-c", script)
     job.wait_for(lambda: nodes.network.hosts["host1"].shell("ss -Htnp | grep chatter || true"),
                  "rank 1 to wait for the others")
+    job.wait_for(lambda: all(node["state"] == "active" for node in job.status()["nodes"]), "every node to report")
     FAULTS[fault](nodes, f"host{victim}")
     (ferry.directory / "go").touch()
     job.wait_for(lambda: job.node(f"host{victim}")["state"] == "lost", "the others to close ranks")

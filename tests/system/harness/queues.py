@@ -16,8 +16,8 @@ from .paths import BUILD, SOURCE
 # A test that keeps less than this much of a CPU busy mostly waits for a timeout.
 WAITING_LOAD_MAX = 0.25
 # These are for each CPU. The loads are means, and so leave room for bursts.
-WAITING_PLACES = 1.5
-BUSY_LOAD = 0.6
+WAITING_PLACES = 0.75
+BUSY_LOAD = 0.35
 # A test needs most CPU as it begins, so no two begin together.
 SECONDS_BETWEEN_STARTS = 0.05
 
