@@ -1,4 +1,6 @@
 // ferry drain: empties nodes, and succeeds only when they may lose power.
+#include <set>
+
 #include "base/refusal.h"
 #include "cli/drain/absent_node.h"
 #include "cli/drain/forecast.h"
@@ -98,6 +100,22 @@ std::vector<NodeId> find_candidates(const Contact& contact, const Completions& c
   return nodes;
 }
 
+// A borrowed machine joins during the drain, at a place that was vacant when the command began.
+Contact with_borrowed_names(Contact contact, const Completions& completions, Instant limit) {
+  std::set<NodeId> unnamed;
+  for (const auto& [node, completion] : completions) {
+    if (!completion) continue;
+    for (const move::Outcome& outcome : completion->outcomes) {
+      if (contact.nodes.at(outcome.destination).is_vacant()) unnamed.insert(outcome.destination);
+    }
+  }
+  if (unnamed.empty()) return contact;
+  if (const auto spec = fetch_spec(contact, limit)) {
+    for (const NodeId node : unnamed) contact.nodes[node] = spec->nodes.at(node);
+  }
+  return contact;
+}
+
 void drain(const Contact& contact, std::span<const NodeId> nodes, const move::HoldOrder& hold,
            Instant limit, bool stay_on, Summary& summary) {
   Completions completions = give_order(contact, nodes, hold, limit);
@@ -116,8 +134,9 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Ho
           : move::VerdictOrder{std::nullopt, list_duties_by_address(contact, nodes)};
   needs.merge(give_verdicts(contact, hold, verdict, silent, limit, completions));
   if (is_dry_run) add_forecast(contact, completions, hold.drain.move_options, summary);
+  const Contact named = with_borrowed_names(contact, completions, limit);
   for (const auto& [node, completion] : completions) {
-    if (summary.add(contact, node, completion))
+    if (summary.add(named, node, completion))
       add_state(contact.nodes[node], hold.drain, needs[node], summary);
   }
 }

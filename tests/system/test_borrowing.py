@@ -43,7 +43,9 @@ def test_each_drain_borrows_a_machine_and_the_job_never_grows(ferry):
     for index, new in (1, "ada"), (0, "bob"), (1, "cy"), (0, "local1"):
         old, machines[index] = machines[index], new
         pid = job.node(old)["pid"]
-        assert "waits for a borrowed machine" in job.ferry("drain", old).ok().stderr
+        drain = job.ferry("drain", old).ok()
+        assert "waits for a borrowed machine" in drain.stderr
+        assert drain.stdout.count(f"moved from {old} to {new}:") == 2
         assert placement(job) == [machines[0]] * 2 + [machines[1]] * 2
         job.wait_for(lambda old=old: released(ferry)[-1:] == [old], f"{old} to be released")
         wait_until(lambda pid=pid: not is_alive(pid), f"the agent of {old} to exit")
