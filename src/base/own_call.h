@@ -1,5 +1,7 @@
-// The system calls with which a rank's library polls its links. They all use one instruction, which
-// a closed gate exempts; see docs/internals/gate.md. So none of them may name a file.
+// The system calls that a rank's library makes often. They all use one instruction, which a closed
+// gate exempts; see docs/internals/gate.md. So none of them may name a file, and no other call may
+// follow while one of them has blocked SIGSYS. Only the service thread may call ppoll here, since
+// the gate stops following a thread that does.
 #pragma once
 
 #include <cstdint>

@@ -2,10 +2,12 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstring>
 
+#include "base/own_call.h"
 #include "base/packet.h"
 #include "link/link.h"
 #include "link/ring.h"
@@ -38,7 +40,7 @@ ssize_t receive_with_descriptors(int socket, MutableByteView room,
                 .msg_iovlen = 1,
                 .msg_control = control.data(),
                 .msg_controllen = control.size()};
-  const ssize_t result = recvmsg(socket, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  const ssize_t result = own_call(SYS_recvmsg, socket, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (const cmsghdr* rights = result > 0 ? CMSG_FIRSTHDR(&header) : nullptr) {
     std::memcpy(numbers.data(), CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
     descriptors = {Fd(numbers[0]), Fd(numbers[1])};
@@ -284,7 +286,9 @@ class RingLink final : public Link {
     return wish.load(std::memory_order_relaxed) && wish.exchange(false);
   }
 
-  bool signal() const { return send(socket(), "", 1, MSG_NOSIGNAL | MSG_DONTWAIT) == 1; }
+  bool signal() const {
+    return own_call(SYS_sendto, socket(), "", 1, MSG_NOSIGNAL | MSG_DONTWAIT) == 1;
+  }
 
   void drain_socket() {
     std::array<std::byte, 64> wakeups;

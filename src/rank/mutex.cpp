@@ -2,11 +2,11 @@
 
 #include <linux/futex.h>
 #include <sys/syscall.h>
-#include <unistd.h>
 
 #include <climits>
 #include <ctime>
 
+#include "base/own_call.h"
 #include "base/timeouts/rank.h"
 
 namespace ferry::rank {
@@ -20,12 +20,12 @@ void Mutex::sleep_while_held() {
   for (int look = 0; look < looks; ++look) {
     if (!held_) return;
   }
-  syscall(SYS_futex, &wanted_, FUTEX_WAIT_PRIVATE, 1, &timeout);
+  own_call(SYS_futex, &wanted_, FUTEX_WAIT_PRIVATE, 1, &timeout);
 }
 
 void Mutex::wake_sleepers() {
   wanted_ = 0;
-  syscall(SYS_futex, &wanted_, FUTEX_WAKE_PRIVATE, INT_MAX);
+  own_call(SYS_futex, &wanted_, FUTEX_WAKE_PRIVATE, INT_MAX);
 }
 
 }  // namespace ferry::rank

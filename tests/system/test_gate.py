@@ -1,11 +1,13 @@
 """Ranks that try to see that a drain in waves has parted them. Each node has a disk of its own."""
 
+import signal
 from pathlib import Path
 
 import pytest
 
 from harness import FERRY, SOURCE, wait_until
 from harness.own_disks import PARTED, OwnDisks
+from harness.processes import send_signal
 
 RANKS = 4
 FIRST_TO_LEAVE = RANKS - 1
@@ -125,6 +127,33 @@ def test_ranks_that_are_held_on_both_nodes_come_together(ferry, namespaces, code
     mates.job.wait().ok()
     assert "come back" not in mates.log()
     assert len({mates.hosts.shell("host0", f"cat log.{rank}") for rank in range(RANKS)}) == 1
+
+
+TAKE_ONE_SIGSYS = """
+assert signal.sigpending() == {signal.SIGSYS} and not handled
+signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGSYS]); os.getppid()
+assert signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGSYS]) == set()
+assert handled == [signal.SIGSYS] and not signal.sigpending()
+handled.clear()
+"""
+SEND_SIGSYS = "os.kill(os.getpid(), signal.SIGSYS)\n"
+
+
+def test_a_blocked_sigsys_stays_pending_until_the_program_takes_it(ferry, namespaces):
+    """The gate holds `kill`, so while it is closed the signal comes from outside."""
+    mates = Mates(ferry, "env", "--block-signal=SYS", program="in_step.py")
+    mates.run_in_all("import signal; handled = []\n"
+                     "signal.signal(signal.SIGSYS, lambda number, _: handled.append(number))\n" + SEND_SIGSYS)
+    mates.wait_for_steps()
+    drain = mates.part("host0", "host1")
+    mates.run_in_all(TAKE_ONE_SIGSYS)
+    mates.wait_for_steps()
+    send_signal([rank["pid"] for rank in mates.job.status()["ranks"]], signal.SIGSYS)
+    mates.wait_for_steps()
+    mates.go_on(drain).ok()
+    assert "the gate holds" not in mates.log()
+    mates.run_in_all(TAKE_ONE_SIGSYS + "sys.exit()")
+    mates.job.wait().ok()
 
 
 def test_without_the_gate_the_same_ranks_see_their_parting(ferry, namespaces):

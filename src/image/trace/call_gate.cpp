@@ -3,6 +3,8 @@
 // which exempts the library's instruction and turns any other call into a SIGSYS. The gate takes
 // that signal, and has the call made again. The kernel would unblock or reset a SIGSYS that is
 // blocked or ignored, so such a thread, and one that enters a handler, runs without the exemption.
+// The library's service thread blocks all signals, but runs none of the program's code. So from its
+// next sleep on it does not stop at all.
 #include "image/trace/call_gate.h"
 
 #include <linux/audit.h>
@@ -242,7 +244,8 @@ void CallGate::on_call_entry(int id, Thread& thread) {
     process.own_call = registers.rip;
   thread.call = call.number;
   thread.called_at = Clock::now();
-  follow_calls(id, thread);
+  const bool is_service = registers.rip == process.own_call && call.number == SYS_ppoll;
+  is_service ? void(trace(PTRACE_CONT, id)) : follow_calls(id, thread);
 }
 
 // Even a signal that is ignored interrupts a traced thread's call.

@@ -65,13 +65,20 @@ double DrainTask::expected_link_rate(const NodeState& node) const {
   return cap > 0 ? std::min(cap, rate) : rate;
 }
 
+// An agent that may not raise its share gets one CPU of a full node at most.
+bool DrainTask::lacks_share_for_link(const NodeState& node) const {
+  std::optional<NodeResources> resources = measured_resources(node);
+  if (!resources || node.can_raise_cpu_share) return false;
+  resources->cpus = 1;
+  return lacks_cpus_for_link(*resources);
+}
+
 // Where the CPUs limit a copy, each byte that goes ahead takes as much time from the ranks as it
-// would add to the freeze. That holds for clean memory too, and for snapshots. An agent that
-// may not raise its share gets one CPU at most, and every rank waits for the one that loses it.
+// would add to the freeze. That holds for clean memory too, and for snapshots.
 bool DrainTask::may_precopies_pay(const NodeState& node) {
-  auto resources = measured_resources(node);
-  if (resources && !node.can_raise_cpu_share) resources->cpus = 1;
-  if (resources && wants_pace(node) && lacks_cpus_for_link(*resources)) {
+  if (const auto resources = measured_resources(node);
+      resources && wants_pace(node) &&
+      (lacks_cpus_for_link(*resources) || lacks_share_for_link(node))) {
     log(LogLevel::info, "no pre-copy: the link carries {:.0f} MB/s, which takes the ranks' CPUs",
         resources->link_bytes_per_second / 1e6);
     return false;

@@ -67,8 +67,13 @@ bool DrainTask::tries_waves(const NodeState& node, Instant now) {
     if (awaits_link_rate(moving_.front(), node) ||
         (!knows_company && !common_stalls_.is_in_storm()))
       return true;
-    const double share = forecast_waves(weigh_units(node), node.local_files,
-                                        expected_link_rate(node), pace(node).slowdown);
+    // Such a probe shows only that the link is no slower, and on a fast one a plain copy wins.
+    const bool is_probe_low = lacks_share_for_link(node);
+    const double rate = std::max(expected_link_rate(node), is_probe_low ? node.link_limit : 0);
+    const double share =
+        forecast_waves(weigh_units(node), node.local_files, rate, pace(node).slowdown);
+    if (is_probe_low && node.link_limit == 0 && needs_gate(node))
+      reason = "the link's speed is unknown; up to 40 Gbit/s, --method waves may lose less";
     if (share > forecast_share_max)
       reason = fmt::format("they would lose {:.0f}% of what a plain copy does", 100 * share);
     if (common_stalls_.is_in_storm())
@@ -109,9 +114,6 @@ std::string DrainTask::rule_out_waves(const NodeState& node, Instant now) const 
   };
   if (needs_gate(node) && !std::ranges::all_of(moving_, is_of_first_group))
     return "the ranks began on several nodes";
-  // Gated waves have lost about as much as a plain copy, and more than twins: journal/the-gate.md.
-  if (needs_gate(node) && options_.method == move::Method::automatic)
-    return "the ranks would need the gate, which slows them; --method waves uses it all the same";
   const Duration needed =
       copies_in_time_for_waves * cargo_of(node).copy_time(expected_link_rate(node));
   if (now + needed >= latest_freeze(node)) return "the deadline is near";

@@ -171,12 +171,12 @@ class Engine final : protocol::channel::Host {
   collectives::Collectives collectives_{collective_lane_, heap_};
 
   protocol::WaitingClock waiting_clock_;
-  Wakeup program_wakeup_;
+  Wakeup program_wakeup_{Wakeup::Sleeper::program};
   unsigned calls_since_progress_ = 0;
   bool core_is_shared_ = false;
   static inline std::atomic<bool> wants_offers_ = true;
 
-  Wakeup service_wakeup_;
+  Wakeup service_wakeup_{Wakeup::Sleeper::service};
   Instant service_wakes_at_ = Instant::min();
   Instant program_last_away_ = Clock::now();
   Instant program_last_polled_;

@@ -1,31 +1,36 @@
 #include "rank/engine/home_cpu.h"
 
 #include <sched.h>
-#include <unistd.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 
+#include "base/own_call.h"
 #include "image/guest/kept_errno.h"
 
 namespace ferry::rank {
 
-// Signals wait, since a child that a handler started would inherit the single CPU.
+// Signals wait, since a child that a handler started would inherit the single CPU. A closed gate
+// does not see these calls, and may itself unblock a signal meanwhile, so only what is blocked here
+// is unblocked again.
 void return_to_home_cpu() {
   const std::uint64_t home = replay_control.home_cpu;
-  if (static_cast<std::uint64_t>(sched_getcpu()) == home || gettid() != getpid()) return;
+  if (static_cast<std::uint64_t>(sched_getcpu()) == home ||
+      own_call(SYS_gettid) != own_call(SYS_getpid))
+    return;
   const image::KeptErrno kept;
   cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
+  own_call(SYS_sched_getaffinity, 0, sizeof allowed, &allowed);
   if (!CPU_ISSET(home, &allowed)) return forget_home_cpu();
   cpu_set_t only_home{};
   CPU_SET(home, &only_home);
-  sigset_t all;
-  sigset_t blocked;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &blocked);
-  if (sched_setaffinity(0, sizeof only_home, &only_home) == 0)
-    sched_setaffinity(0, sizeof allowed, &allowed);
-  pthread_sigmask(SIG_SETMASK, &blocked, nullptr);
+  std::uint64_t waiting = UINT64_MAX;
+  std::uint64_t blocked = 0;
+  own_call(SYS_rt_sigprocmask, SIG_BLOCK, &waiting, &blocked, sizeof waiting);
+  if (own_call(SYS_sched_setaffinity, 0, sizeof only_home, &only_home) == 0)
+    own_call(SYS_sched_setaffinity, 0, sizeof allowed, &allowed);
+  waiting &= ~blocked;
+  own_call(SYS_rt_sigprocmask, SIG_UNBLOCK, &waiting, 0, sizeof waiting);
 }
 
 }  // namespace ferry::rank

@@ -12,7 +12,10 @@ namespace ferry::rank {
 
 class Wakeup {
  public:
-  Wakeup();
+  // A closed gate knows the service thread by its sleep; see own_call.h.
+  enum class Sleeper : std::uint8_t { program, service };
+
+  explicit Wakeup(Sleeper sleeper);
 
   int descriptor() const { return event_.get(); }
   bool has_sleepers() const { return sleepers_ > 0; }
@@ -27,6 +30,7 @@ class Wakeup {
   [[gnu::cold]] void start_waking();
 
   Fd event_;
+  Sleeper sleeper_;
   unsigned sleepers_ = 0;
   bool waking_ = false;
 };

@@ -249,6 +249,35 @@ os.mkdir(local + '/new'); print(is_exempt()))",
   EXPECT_EQ(hosted.read_line(), "True");
 }
 
+// The sleep is a ppoll of no descriptors, with the timeout that the caller passes.
+TEST_F(ClosedGate, FollowsEveryThreadButTheLibrarysServiceThread) {
+  Hosted hosted = start_gated(fmt::format(R"(
+import resource
+code = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE, prot=7)
+code.write(b'\xb8\x0f\x01\0\0\x4d\x31\xd2\x0f\x05' + ({}).to_bytes(8, 'little') + b'\xc3')
+sleep = ctypes.CFUNCTYPE(ctypes.c_long, ctypes.c_long, ctypes.c_long, ctypes.c_char_p)(
+    ctypes.addressof(ctypes.c_char.from_buffer(code)))
+def stops():
+    before = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    for _ in range(100): os.getppid()
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - before >= 100
+def serve():
+    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    next(); libc.ppoll(None, 0, bytes(16), None); first = stops()
+    sleep(0, 0, bytes(16)); print(first, stops()); served.set(); threading.Event().wait()
+served = threading.Event(); threading.Thread(target=serve, daemon=True).start()
+ready(); served.wait(); os.mkdir(local + '/new'); print('done'))",
+                                          own_call_mark));
+  step(hosted);
+  EXPECT_EQ(hosted.read_line(), "True False");
+  await_hold(hosted);
+  move(hosted);
+  await_hold(hosted);
+  EXPECT_TRUE(std::filesystem::is_empty(local.path));
+  must(open_gate(*hosted.process));
+  EXPECT_EQ(hosted.read_line(), "done");
+}
+
 // The handler might find the library's lock taken, and be held with it.
 TEST_F(ClosedGate, PutsOffAHandlerUntilTheNextCallOrItsOpening) {
   Hosted hosted = start_gated(fmt::format(R"(

@@ -813,7 +813,7 @@ TEST_F(Drain, SkipsThePrecopyOfAFullNodeIfTheAgentsShareLimitsTheCopy) {
   EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
 }
 
-TEST_F(Drain, ClosesTheGateOfAFullNodeOnlyIfWavesAreAskedFor) {
+TEST_F(Drain, ClosesTheGateOfAFullNodeOnlyIfItsLinkIsKnownToBeSlow) {
   spec.first_nodes = {0, 0, 0, 0};
   for (NodeView& view : cluster_view.nodes) view.report.free_slots = 4;
   for (const Rank rank : {2, 3}) node.running[rank] = {rank, 0, 0, RankStage::initialized};
@@ -822,19 +822,27 @@ TEST_F(Drain, ClosesTheGateOfAFullNodeOnlyIfWavesAreAskedFor) {
   node.has_spare_cpus = [] { return false; };
   node.cpus = 4;
   memory_bytes = 1024 * mebibyte;
-  for (const move::Method method : {move::Method::automatic, move::Method::waves}) {
+  const auto closes_gate = [&] {
     node.leaving.clear();
-    start({.only = {1}, .method = method});
+    start({.only = {1}});
     for (const Rank rank : {0, 1, 2, 3}) {
       node.leaving.at(rank) = {.preparing = true,
                                .link_bytes_per_second = 0.3e9,
                                .awaits_method = true,
                                .memory_bytes = memory_bytes,
+                               .cpu_seconds_per_byte = 2e-9,
                                .needs_local_files = true};
     }
     advance();
-    EXPECT_EQ(take<CloseGate>().size(), method == move::Method::waves ? 1 : 0);
-  }
+    return !take<CloseGate>().empty();
+  };
+  EXPECT_TRUE(closes_gate());
+  node.can_raise_cpu_share = false;
+  EXPECT_FALSE(closes_gate());
+  node.link_limit = 12e9;
+  EXPECT_FALSE(closes_gate());
+  node.link_limit = 1e9;
+  EXPECT_TRUE(closes_gate());
 }
 
 TEST_F(Drain, SkipsThePrecopyOnAVerySlowNodeUnlessTheRanksKeepTheirCpus) {
