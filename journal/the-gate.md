@@ -127,10 +127,24 @@ Each of three safeguards was also taken out in turn: the look at the signal mask
 
 ## The remedy for the three seconds was removed
 
-The remedy of e21f057c, which 99e9004e has whole, failed six older tests. So the commit after 4797aa54's merge removes it, and `auto` again takes no gated waves.
+The remedy of e21f057c, which 99e9004e has whole, failed six older tests. So 60519ffc removed it, and `auto` took no gated waves until the next section's remedy.
 
 - `test_state_survives[every_signal_pending]` ended with 159. A program that blocks `SIGSYS` and has one pending was killed, since the service thread took it. That is a real fault, in jobs that never move too.
 - Five runs of the test program `waiting` counted no sleeps. The likely cause is that the library's `ppoll` no longer went through the C library, where the program counts it.
 
-The gain was real: 2.8 s for a user and 2.7 s for root, against 9.1 and 4.3 with 0.3.0. The next attempt should unblock `SIGSYS` only while the gate is closed and none is pending, and count the sleeps in another way.
-The return to the home CPU may be sound by itself, but was not timed alone.
+The gain was real: 2.8 s for a user and 2.7 s for root, against 9.1 and 4.3 with 0.3.0.
+
+## The service thread passes unseen
+
+| Way to spare the service thread its stops | Verdict |
+|---|---|
+| It never blocks `SIGSYS` | Removed; see above |
+| The tracer unblocks `SIGSYS` in it while the gate is closed, and puts a real one back | On paper only. While the tracer has the signal, it is pending nowhere, so the program's `sigpending` or `sigtimedwait` would miss it |
+| The tracer knows the thread by its name | On paper only. A program may be called `ferry` too, and its calls would then pass |
+| **The tracer stops following a thread that calls `ppoll` through the exempt instruction** | Built in c1d5a7d1. No mask changes, and it needs no Linux 6.4 |
+
+That thread runs none of the program's code. What it opens, such as a window's memfd or an RDMA device, had to pass already, since it holds the engine's lock. The program's threads sleep through the C library as before, so `waiting` is unchanged.
+The return to the home CPU now blocks `SIGSYS` too. The first remedy had feared that without need: the kernel forces the signal only for a call that is not exempt, and the return makes none.
+One narrow difference remains. If the gate opens within the microseconds of a return, a handler that it had put off runs with the single CPU as its affinity.
+
+In turns on `full`, an ordinary user's drain lost 3.72, 3.33 and 2.81 s with 99e9004e, and 2.95, 2.68 and 2.95 s with c1d5a7d1. The host was busy in the first two runs of the former, so the two count as equal.
