@@ -1,3 +1,12 @@
+// A role is one node of the launch, together with the machines that are borrowed in its place.
+//
+// - A role asks for one machine at a time: when a drain of its node waits for one, or when it has
+//   none in use while other nodes are crowded or the job is to keep every role filled.
+// - The request is repeated at growing intervals, and withdrawn when the need has passed. The user
+//   hears of the first refusal only.
+// - A machine is given back only after it has been out of use for a while. One that was borrowed
+//   for a drain that is called off is drained first.
+// - The hosts of the batch script and of the launcher are never given back.
 #include "protocol/borrow/borrower.h"
 
 #include <fmt/format.h>

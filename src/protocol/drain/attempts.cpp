@@ -1,4 +1,13 @@
 // What follows a failed attempt of a DrainTask, for its rank and for those that depend on it.
+//
+// - The outcome's RetryPolicy says whether the rank tries again, when, and at which other node.
+// - Attempts are limited, and those that have stalled the job more tightly. A lack of room counts
+//   against neither limit, and no limit holds before a deadline.
+// - A node that hears from nobody does not blame its destination.
+// - A rank whose twin has failed gets no second twin.
+// - A drain that cannot empty its node moves nothing: once one rank is given up, the others' moves
+//   are called off, except those that have already stalled the job.
+// - A refusal that is retried is reported only if it turns out to be the last.
 #include <algorithm>
 
 #include "base/check.h"

@@ -1,3 +1,13 @@
+// The destination's rules:
+//
+// - It asks for the commit only when it has the whole process and a consent that names its own
+//   voter id. One grant is enough, from the source or from the witness that the consent names.
+// - It may abort even after a grant, as long as the process cannot have run. If the release fails
+//   and the process may have run, it announces the commit and stops the job.
+// - It repeats its result until the source closes the move, or for longer than a source can stay in
+//   doubt. It tells the witness too, which a source that is cut off from this node can ask.
+// - An undecided move ends when the source falls silent. A committed one has no time limit, unless
+//   it needs file locks that a silent source still holds.
 #include "protocol/move/destination.h"
 
 #include "base/check.h"

@@ -1,5 +1,13 @@
 // The source's steps from the inspection to the end of the copy. source_vote.cpp has the later
-// steps.
+// steps. Steps only go forward, and these rules hold:
+//
+// - The rank is stopped for the copy only once the destination has booked room, the streams are
+//   open, and the search for a witness has ended. A move that finds no witness goes on without one.
+// - The first answer fixes the destination's voter id. Messages with another id are ignored.
+// - Until the consent, every failure resumes the rank here, with no answer needed from anybody.
+// - A silent destination is given up. The wait is longer if this node's own link was down, or,
+//   before the flush, if the destination's kernel still accepts connections.
+// - A dry run ends where the flush would begin.
 #include "protocol/move/source.h"
 
 #include <fmt/core.h>

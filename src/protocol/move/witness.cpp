@@ -1,3 +1,11 @@
+// The witness's rules:
+//
+// - The first request decides a vote, and a later one gets that answer. Only the destination's
+//   report of its outcome changes the vote afterwards.
+// - Each vote has a new voter id, and a request with another id gets no answer. So a witness that
+//   has restarted or forgotten a vote cannot grant it a second time.
+// - A witness that retires takes no new vote, and asks its sources to find another. It serves the
+//   votes that are under way for a limited time, and then forgets them.
 #include "protocol/move/witness.h"
 
 #include "base/check.h"

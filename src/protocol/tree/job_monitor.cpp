@@ -1,3 +1,14 @@
+// The rules by which the root ends a job:
+//
+// - The job is over when every rank has exited, or when one has exited that others await in
+//   MPI_Init.
+// - A rank is missing if no agent in touch reports it. Silence proves nothing, so the job waits for
+//   the node timeout, unless the rank's loss is certain sooner.
+// - An agent counts as dead only on proof: a newer agent of its node is in touch, the launcher has
+//   seen it die, or Departures has a finding for its node.
+// - The death of its last known host does not prove that a rank is lost. It may have moved to a
+//   node that is out of touch too, so each such node must be ruled out.
+// - A job whose ranks have all succeeded still fails if a node is lost with their last output.
 #include "protocol/tree/job_monitor.h"
 
 #include <fmt/format.h>
