@@ -10,6 +10,9 @@
 
 namespace ferry::agent {
 
+// Begins the mark of every agent that serves a job; see health/local_drain_socket.h.
+constexpr std::string_view drain_socket_prefix = "ferry-agent-";
+
 struct ProcessMark {
   int pid = 0;
   uid_t user = 0;

@@ -9,10 +9,10 @@
 #pragma once
 
 #include "agent/moves/moves.h"
+#include "agent/process_marks.h"
 
 namespace ferry::agent {
 
-constexpr std::string_view drain_socket_prefix = "ferry-agent-";
 constexpr std::string_view standing_socket_prefix = "ferry-standing-";
 
 struct DrainSocketAddress {

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "agent/health/local_drain_socket.h"
 #include "agent/process_marks.h"
 #include "image/disk_identity.h"
 #include "image/local/changes.h"

@@ -6,9 +6,9 @@
 #include "agent/home/returns_directory.h"
 #include "base/installation.h"
 #include "base/log.h"
+#include "cli/child.h"
 #include "cli/home/outdated_nodes.h"
 #include "cli/home/recorded_job.h"
-#include "cli/roll/child.h"
 #include "scheduler/allocation.h"
 #include "scheduler/queue.h"
 

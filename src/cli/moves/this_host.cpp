@@ -10,9 +10,9 @@
 #include "agent/host_duty.h"
 #include "base/timeouts/commands.h"
 #include "cli/home/outdated_nodes.h"
+#include "cli/host/host_orders.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/own_host.h"
-#include "cli/moves/host_orders.h"
 #include "cli/other_release.h"
 #include "image/local/in_time.h"
 

@@ -6,8 +6,8 @@
 #include "base/installation.h"
 #include "base/log.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/child.h"
 #include "cli/roll/bring_back.h"
-#include "cli/roll/child.h"
 
 namespace ferry::cli {
 

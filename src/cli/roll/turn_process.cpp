@@ -7,8 +7,8 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "cli/child.h"
 #include "cli/launch/own_host.h"
-#include "cli/roll/child.h"
 #include "net/worker.h"
 #include "protocol/roll/turn.h"
 

@@ -8,7 +8,7 @@
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "cli/command_line.h"
-#include "cli/moves/host_orders.h"
+#include "cli/host/host_orders.h"
 
 namespace ferry::cli {
 namespace {

@@ -14,7 +14,7 @@
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "cli/command_line.h"
-#include "cli/moves/host_orders.h"
+#include "cli/host/host_orders.h"
 #include "cli/status/inquiry.h"
 #include "cli/status/status_format.h"
 #include "image/proc.h"

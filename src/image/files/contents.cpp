@@ -4,10 +4,10 @@
 #include <unistd.h>
 
 #include "base/fd.h"
+#include "base/kernel_time.h"
 #include "image/files/file_flags.h"
 #include "image/files/reserved_space.h"
 #include "image/files/sync.h"
-#include "image/threads/clocks.h"
 #include "image/wire.h"
 
 namespace ferry::image {

@@ -14,13 +14,13 @@
 #include "base/catching.h"
 #include "base/fd.h"
 #include "base/hang_watch.h"
+#include "base/kernel_time.h"
 #include "base/timeouts/file_systems.h"
 #include "base/timeouts/image.h"
 #include "image/files/contents.h"
 #include "image/files/notes.h"
 #include "image/files/reserved_space.h"
 #include "image/proc.h"
-#include "image/threads/clocks.h"
 #include "image/wire.h"
 
 namespace ferry::image {

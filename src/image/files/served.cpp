@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/kernel_time.h"
 #include "base/timeouts/image.h"
 #include "image/files/file_decision.h"
 #include "image/files/file_id.h"
 #include "image/proc.h"
-#include "image/threads/clocks.h"
 
 namespace ferry::image {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/moves/local_agents.h"
+#include "cli/host/local_agents.h"
 
 #include <set>
 

@@ -1,4 +1,4 @@
-#include "cli/moves/host_orders.h"
+#include "cli/host/host_orders.h"
 
 #include <poll.h>
 #include <sys/socket.h>

@@ -2,7 +2,7 @@
 // agent, so nothing here trusts another user's answer or waits for it without a limit.
 #pragma once
 
-#include "cli/moves/local_agents.h"
+#include "cli/host/local_agents.h"
 
 namespace ferry::cli {
 

@@ -1,4 +1,4 @@
-// A program that a roll starts, and that neither the roll's end nor Ctrl-C cuts short.
+// A program that neither the command's end nor Ctrl-C cuts short.
 #pragma once
 
 #include <fcntl.h>
