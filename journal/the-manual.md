@@ -20,4 +20,29 @@ Commands that build ferry or change a machine as root are not run. Only ferry's 
 - Each test has a fresh directory, so none showed that chapter 1 left the file `stop` behind, which would have ended every later example at once. Reading the chapters in order did.
 - Without slurmdbd, the Slurm examples print that "no node may lose power", although they have `--no-kill`. Chapter 4 now says so.
 
+## A first reading
+
+A reader (a model) that had seen only the README, the chapters and the man pages then worked through them as an ordinary user. Its site was Slurm 22.05 with slurmdbd, `proctrack/cgroup` and sshd, on six nodes in namespaces.
+It installed ferry with `cmake --install` and from the unpacked Debian package, so it did not try the compile. It ran most examples of chapters 1 to 8 and 10, the job script with and without a drain, a preemption under `ferry sbatch`, and steps 2 to 4 of the site's set-up.
+The job script's saved files were equal with and without the drain. The reader did not try AppArmor, systemd, GPUs or a loss of power.
+
+| Where it stumbled | Why the tests had not | Mend |
+|---|---|---|
+| A script with `--no-kill` was told that no node may lose power, and its drain exited 1 | They had no slurmdbd, and so expected that message | [ferry waits for the accounting](bugs/accounting-lags-behind-launch.md) |
+| With `module load` in `/etc/profile.d/ferry.sh`, every login printed "module: command not found" | They set `PATH` themselves | Chapter 9 names a file that sorts after `modules.sh`, and says how to check the set-up |
+| A script's own `module load` of an MPI hides ferry's `mpirun`, and loading `ferry-mpirun` again does nothing | Likewise | Chapter 9 says so, and gives two commands that a test runs |
+| After `ferry stop`, the drained host never reached the file `away` | They wait for that before they end the job | Chapter 7 says that the job's end releases no machine |
+| "rank 2 moved from n1:" named no destination if that was borrowed | They read `ferry status` | The drain names it |
+| The job script was over before a drain could be tried, and a second submission would have done nothing | They wrap the model in a script that waits | Chapter 6 says to add `--pause`, and to remove `saved` |
+| The job's output began with what looked like an error of `ferry recover`, and repeated "of which 0 start empty" | They look only for the model's lines | The launcher says "no spare", and chapter 6 explains both lines |
+| Chapter 10's `sed` printed the drain of chapter 1's job | Each has a fresh home | The example prints the latest drain |
+| The standing agent of chapter 2 stayed, with no pid to signal | They kill all on that host | The chapter says where the pid stands |
+| `ferry status` had lines that no chapter showed: "time to drain", "networks of", and four stores in place of one | They do not compare `text` blocks | Chapters 4 and 8 explain them |
+| While the job waited in Slurm's queue, `ferry drain` could not reach a node of the cancelled job before it | They wait for the job to run | Chapter 4 says from when the commands know a job. The message is unchanged |
+| "First node" meant both the script's node and the node on which ranks began | | It has only the second meaning |
+| Chapter 7's script lacks `--no-kill`, which chapter 4 demands. Nothing said where `pool` is, what `LOCAL_DISK` is in chapter 6, or where the Debian package installs | | A sentence for each |
+| Riddles: "frozen", "no launcher", `--grace 0`, "A deadline never ends a drain", "drain it again before a second reboot", the row on replay, and a table that read "If the job has: No option" | | Rewritten or explained in place |
+
+The entry for 0.4.0 in the changelog had 22 KB, with 46 upgrade steps in the order of their making. It lacked the site's defaults, `ferry status --all`, and the steps for the input of `srun` and for later launches beside a drained node. It now has 14 KB, opens with what is new, sorts the steps by subject, and sums up the fixes.
+
 **What is left.** The list of known issues is still written by hand, and many of its entries lack a workaround. "Root" has one meaning in the chapters, but the reference and the code still use it for a directory and for an agent too.

@@ -1,6 +1,6 @@
 # A launch in a job's first seconds did not see `--no-kill`
 
-**Symptom.** At a site with accounting, a script with `#SBATCH --no-kill` was told that "no node may lose power". Every drain of that run then exited with 1, and no node was handed back.
+**Symptom.** At a site with accounting, a script with `#SBATCH --no-kill` was told that "no node may lose power". Every drain of that run then exited with 1.
 It happened to three of four scripts that launched at once, and never to a script's second launch.
 
 **Cause.** ferry reads the job's command line from `sacct`. The controller of Slurm 22.05 sends new jobs to slurmdbd only every 5 s, or when they start a step. Until then `sacct` succeeds and prints nothing, which ferry took for its answer.

@@ -204,3 +204,11 @@ def test_when_something_goes_wrong(ferry):
     output = type_here(ferry, *blocks(10), END_OF_JOB).stdout
     assert "leave local0 on" in output and "event drained" in output
     assert "traceEvents" in (ferry.directory / "trace.json").read_text()
+
+
+def test_the_module_comes_first_again_after_an_mpis_own(ferry):
+    (guide,) = SOURCE.glob("docs/09-*.md")
+    use, load, again = re.findall(r"^ +(module .*)|`(module unload .*; .*?)`", guide.read_text(), re.MULTILINE)
+    commands = ". /usr/share/modules/init/bash", use[0].replace("/opt/ferry", str(BUILD)), load[0]
+    found = type_here(ferry, *commands, "type -p mpirun", "PATH=/usr/bin:$PATH", again[1], "type -p mpirun").stdout
+    assert found.split() == 2 * [f"{BUILD}/lib/ferry/launchers/mpirun"]
