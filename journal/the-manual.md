@@ -39,6 +39,7 @@ The job script's saved files were equal with and without the drain. The reader d
 | The standing agent of chapter 2 stayed, with no pid to signal | They kill all on that host | The chapter says where the pid stands |
 | `ferry status` had lines that no chapter showed: "time to drain", "networks of", and four stores in place of one | They do not compare `text` blocks | Chapters 4 and 8 explain them |
 | While the job waited in Slurm's queue, `ferry drain` could not reach a node of the cancelled job before it | They wait for the job to run | Chapter 4 says from when the commands know a job. The message is unchanged |
+| After `scancel` the job kept its nodes for 20 to 30 s, and the job script's directories stayed on them. The resubmitted script gave the right files | They let jobs end by themselves | Chapters 4 and 6 say so. The agents' wait of 10 s is unchanged |
 | "First node" meant both the script's node and the node on which ranks began | | It has only the second meaning |
 | Chapter 7's script lacks `--no-kill`, which chapter 4 demands. Nothing said where `pool` is, what `LOCAL_DISK` is in chapter 6, or where the Debian package installs | | A sentence for each |
 | Riddles: "frozen", "no launcher", `--grace 0`, "A deadline never ends a drain", "drain it again before a second reboot", the row on replay, and a table that read "If the job has: No option" | | Rewritten or explained in place |
