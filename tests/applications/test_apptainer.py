@@ -132,11 +132,14 @@ def test_options_hold_and_a_bound_local_disk_travels_and_goes_home(site: Site) -
     assert site.network.hosts["host0"].shell(f"cat {site.disk}/log") == "before\nafter\n"
 
 
-@pytest.mark.parametrize(("words", "advice"),
-                         [(["--uts", IMAGE], "has --uts; drop that option"), ([BARE_IMAGE], "libxxhash.so.0")],
+# A refusal names an obstacle that no --accept lifts, if there is one. The open image file is such an obstacle.
+@pytest.mark.parametrize(("words", "advice", "obstacle"),
+                         [(["--uts", IMAGE], "has --uts; drop that option", f"it has {IMAGE} open"),
+                          ([BARE_IMAGE], "libxxhash.so.0", "namespace")],
                          ids=["option", "library"])
-def test_an_unfit_container_runs_as_written_and_is_named(site: Site, words: list[object], advice: str) -> None:
+def test_an_unfit_container_runs_as_written_and_is_named(site: Site, words: list[object], advice: str,
+                                                         obstacle: str) -> None:
     job = site.start("apptainer", "exec", "--bind", BUILD / "lib", *words, "ocean").wait_running()
     assert "no rank can move" in job.stderr and advice in job.stderr
-    assert "namespace" in job.refusal(0, "host2")
+    assert obstacle in job.refusal(0, "host2")
     assert site.finish(job).lines() == expected("work", "low")
