@@ -82,7 +82,18 @@ class Sequence:
         copied = versions({path: entry for tree in RANK_ALONE[self.name] for path, entry in self.script.items()
                            if versions({path: tree.get(path, "")}) == versions({path: entry})})
         written = script - (copied - versions(self.plain))
-        return (((rank | written) - left) | (rank & script & versions(self.plain))) - KEPT
+        return (((rank | written) - left) | (rank & script & versions(self.plain) & self.with_a_name())) - KEPT
+
+    def with_a_name(self):
+        """The versions that both sides have left under one name, or that either has given a new name.
+
+        A version with two names is given up if each side removes or overwrites one of them.
+        """
+        named = set()
+        for path in {*self.rank, *self.script}:
+            left, rank, script = (versions({path: side.get(path, "")}) for side in (self.left, self.rank, self.script))
+            named |= (rank & script) | ((rank | script) - left)
+        return named
 
     def is_reported(self):
         """The status is the whole job's, so it counts only for a sequence that ferry points to."""
