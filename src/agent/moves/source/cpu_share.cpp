@@ -31,9 +31,12 @@ void CpuShare::set_ranks(std::size_t frozen, std::size_t beside_replay) {
   if (std::exchange(niceness_, niceness) != niceness && getsid(0) == getpid()) apply();
 }
 
+// The kernel takes ten such writes a second from all ordinary users together. write_all() would
+// spin on its EAGAIN, since the file is always ready.
 void CpuShare::apply() {
+  const std::string text = std::to_string(niceness_);
   const Result<> set = open_file("/proc/self/autogroup", O_WRONLY).and_then([&](const Fd& file) {
-    return write_all(file.get(), as_bytes(std::to_string(niceness_)));
+    return write(file.get(), text.data(), text.size()) < 0 ? fail_errno("cannot write") : Result<>();
   });
   if (set) return;
   log_debug("the agent keeps its share of the CPUs: {}", set.error().message);
