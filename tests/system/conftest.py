@@ -24,6 +24,9 @@ def pytest_addoption(parser, pluginmanager):
     parser.addoption("--site-seed", type=int, default=0, help="the seed of the choice of nodes and moments")
     parser.addoption("--soak-jobs", type=int, default=1, help="jobs in the soak, a seed each")
     parser.addoption("--soak-drains", type=int, default=8, help="drains of each job in the soak")
+    parser.addoption("--drained-jobs", type=int, default=0, help="jobs of `make many-drains`, a seed each")
+    parser.addoption("--first-drained-job", type=int, default=0, help="the seed of the first of those")
+    parser.addoption("--drains-of-each-job", type=int, default=100, help="drains of each of those")
 
 
 def pytest_terminal_summary(terminalreporter):
