@@ -223,6 +223,13 @@ soak: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_soak.py --soak-jobs 20 \
 		--soak-drains 50 --timeout 3600 -n $$(($$(nproc) < 30 ? $$(nproc) : 30))
 
+# As root, for about an hour on 12 cores. MANY_DRAINS takes options: MANY_DRAINS="--first-drained-job 300"
+.PHONY: many-drains
+many-drains: everything
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_stuck_group.py tests/system/test_many_drains.py \
+		--drained-jobs 300 --timeout 3600 --basetemp /dev/shm/ferry-many-drains --dist load \
+		--tx "$$((2 * $$(nproc)))*popen//python=$(CURDIR)/tests/system/with-own-pids" $(MANY_DRAINS)
+
 # About an hour, as root, on 10 idle cores. NINE_DAYS takes options: NINE_DAYS="--reclaims 20 --seed 7"
 .PHONY: nine-days
 nine-days: everything

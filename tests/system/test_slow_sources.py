@@ -2,6 +2,7 @@
 
 import os
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -44,4 +45,19 @@ def test_the_agent_has_the_share_of_its_ranks_only_while_they_are_frozen(ferry: 
     load.job.ferry("undrain", "host0").ok()
     drain.wait()
     wait_until(lambda: group.read_text().split()[-1] == "0", "the usual weight")
+    load.finish()
+
+
+@pytest.mark.skipif(not Path("/proc/self/autogroup").exists(), reason="the kernel has no autogroups")
+def test_a_drain_ends_while_the_kernel_refuses_every_change_of_the_share(ferry: Ferry) -> None:
+    hosts = ferry.own(Cluster(ferry, 2))
+    load, agent, calls = Load(hosts, 1, 1), hosts.agents["host0"].pid, ferry.root / "calls"
+    with subprocess.Popen(["strace", "-qq", "-o", calls, "-p", str(agent), "-P", f"/proc/{agent}/autogroup",
+                           "--trace=write", "--inject=write:error=EAGAIN"]) as tracer:
+        try:
+            wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{agent}/status").read_text(), "strace")
+            load.job.drain("host0")
+        finally:
+            tracer.terminate()
+    assert "EAGAIN" in calls.read_text()
     load.finish()

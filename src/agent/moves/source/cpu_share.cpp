@@ -36,7 +36,8 @@ void CpuShare::set_ranks(std::size_t frozen, std::size_t beside_replay) {
 void CpuShare::apply() {
   const std::string text = std::to_string(niceness_);
   const Result<> set = open_file("/proc/self/autogroup", O_WRONLY).and_then([&](const Fd& file) {
-    return write(file.get(), text.data(), text.size()) < 0 ? fail_errno("cannot write") : Result<>();
+    return write(file.get(), text.data(), text.size()) < 0 ? fail_errno("cannot write")
+                                                           : Result<>();
   });
   if (set) return;
   log_debug("the agent keeps its share of the CPUs: {}", set.error().message);
