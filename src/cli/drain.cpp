@@ -101,7 +101,8 @@ std::vector<NodeId> find_candidates(const Contact& contact, const Completions& c
 }
 
 // A borrowed machine joins during the drain, at a place that was vacant when the command began.
-Contact with_borrowed_names(Contact contact, const Completions& completions, Instant limit) {
+// All that the command knew may have been given back since.
+Contact with_borrowed_machines(Contact contact, const Completions& completions, Instant limit) {
   std::set<NodeId> unnamed;
   for (const auto& [node, completion] : completions) {
     if (!completion) continue;
@@ -110,15 +111,18 @@ Contact with_borrowed_names(Contact contact, const Completions& completions, Ins
     }
   }
   if (unnamed.empty()) return contact;
-  if (const auto spec = fetch_spec(contact, limit)) {
+  Contact later = contact;
+  later.learn_from_file();
+  if (const auto spec = fetch_spec(later, limit)) {
     for (const NodeId node : unnamed) contact.nodes[node] = spec->nodes.at(node);
   }
   return contact;
 }
 
-void drain(const Contact& contact, std::span<const NodeId> nodes, const move::HoldOrder& hold,
+void drain(const Contact& listed, std::span<const NodeId> nodes, const move::HoldOrder& hold,
            Instant limit, bool stay_on, Summary& summary) {
-  Completions completions = give_order(contact, nodes, hold, limit);
+  Completions completions = give_order(listed, nodes, hold, limit);
+  const Contact contact = with_borrowed_machines(listed, completions, limit);
   const std::vector<NodeId> silent = hold_absent_nodes(contact, hold, limit, completions, summary);
   const bool is_dry_run = hold.drain.move_options.dry_run;
   if (!is_dry_run && !stay_on) {
@@ -134,9 +138,8 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Ho
           : move::VerdictOrder{std::nullopt, list_duties_by_address(contact, nodes)};
   needs.merge(give_verdicts(contact, hold, verdict, silent, limit, completions));
   if (is_dry_run) add_forecast(contact, completions, hold.drain.move_options, summary);
-  const Contact named = with_borrowed_names(contact, completions, limit);
   for (const auto& [node, completion] : completions) {
-    if (summary.add(named, node, completion))
+    if (summary.add(contact, node, completion))
       add_state(contact.nodes[node], hold.drain, needs[node], summary);
   }
 }

@@ -54,6 +54,17 @@ def test_each_drain_borrows_a_machine_and_the_job_never_grows(ferry):
     assert released(ferry) == ["local1", "local0", "ada", "bob"]
 
 
+def test_one_command_drains_every_node_that_it_knows(ferry):
+    offer(ferry, "ada", "bob")
+    job = ferry.start("-n", 2, "--local", 2, *COMMANDS, CHATTER).wait_running()
+    moves = job.ferry("drain", "--json", "local0", "local1").ok().json()["moves"]
+    assert sorted(move["to"] for move in moves if move["outcome"] == "committed") == ["ada", "bob"]
+    job.wait_for(lambda: names(job) == ["ada", "bob"], "both nodes to be given back")
+    job.wait_for(lambda: "local0 has left job chatter\n" in job.ferry("drain", "--dry-run", "local0").stderr,
+                 "the command to know of that")
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
+
+
 def test_without_a_machine_the_job_says_so_and_keeps_asking(ferry):
     offer(ferry)
     job = ferry.start("-n", 2, "--local", 2, *COMMANDS, CHATTER).wait_running()

@@ -115,9 +115,13 @@ Result<std::vector<NodeId>> find_nodes(const Contact& contact, std::span<const s
     if (names.empty()) return fail("'{}' names no node", word);
     for (const std::string& name : names) {
       const std::optional<NodeId> node = contact.find_node(name);
-      if (const auto place = protocol::find_node_or_successor(contact.nodes, name); place && !node)
+      if (const auto place = protocol::find_node_or_successor(contact.nodes, name);
+          place && !node) {
+        if (contact.nodes[*place].is_vacant())
+          return fail("{} has left job {}", name, contact.name);
         return fail("{} has left job {}, and {} has taken its place", name, contact.name,
                     contact.nodes[*place].name);
+      }
       if (!node) {
         return fail("job {} has no node {}; its nodes are {}", contact.name, name,
                     compress_hostlist(known));
