@@ -41,8 +41,7 @@ struct KeepArguments {
   std::string description;
   std::optional<std::uint32_t> launcher;
   bool sweeps = false;
-  std::vector<std::string> stays;
-  std::vector<std::string> callers_disks;
+  std::vector<std::string> set_aside;
 };
 
 Result<int> describe_resources(const std::string& path) {
@@ -183,8 +182,8 @@ Result<int> keep(const KeepArguments& options) {
   if (!options.role.empty()) return carry_files(options.role, options.holder);
   if (options.launcher) return relay_signals(static_cast<pid_t>(*options.launcher));
   if (options.sweeps) return sweep_at_end();
-  if (!options.stays.empty())
-    return set_old_files_aside(options.stays, options.callers_disks).map([] { return 0; });
+  if (!options.set_aside.empty())
+    return set_old_files_aside(options.set_aside).map([] { return 0; });
   if (!options.description.empty()) return describe_resources(options.description);
   return give_up(exit_bad_usage, {"this is for Slurm to run; see 'ferry sbatch --help'"});
 }
@@ -211,9 +210,8 @@ Action declare_keep(Syntax& syntax) {
   // Ends a script's requests with the script; no gain in speed. Only `ferry sbatch` turns it on.
   // See journal/borrowed-machines.md.
   syntax.flag("--sweep", options->sweeps, "Cancel the script's requests for nodes when it ends");
-  syntax.option("--set-aside", "FROM-UNTIL", options->stays,
-                "Hide the local files that were made between these Unix times, in milliseconds");
-  syntax.option("--callers-disks", "HEX", options->callers_disks, "But none on these disks");
+  syntax.option("--set-aside", "HEX", options->set_aside,
+                "Hide the local files that a script's earlier stays have left");
   return [options] { return keep(*options); };
 }
 

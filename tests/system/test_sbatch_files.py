@@ -82,17 +82,16 @@ def test_steps_side_by_side_find_a_node_that_has_taken_anothers_place(ferry):
     assert sorted(user.read("fetched").split()) == ["n0", "n0", "n2", "n2"]
 
 
-@pytest.mark.parametrize("is_older", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the files that the script has made are set aside"))])
-def test_a_node_that_comes_again_between_runs_shows_no_old_files(ferry, is_older):
+def come_again_between_runs(ferry, older, change, listing):
+    """What the script finds on n1, which it has left for n2 before `change`."""
     site = ferry.own(SharedSite(ferry, 3))
-    if is_older:
-        site.users[0].command("srun", "-wn1", "touch", site.scratch / "older.2").ok()
+    if older:
+        site.users[0].command("srun", "-wn1", "sh", "-c", f"cd {site.scratch}; {older}").ok()
         made = int(time.time())
         wait_until(lambda: time.time() > made + 2, "a later second")
     pause = "touch paused{0}; until [ -e go{0} ]; do sleep 0.2; done".format
-    user, job = submit(site, f"set -e; {STAGE}; {pause(1)}; srun -n2 -wn1 -N1 sh -c 'rm -f $SCRATCH/*.2'; {pause(2)}; "
-                             "srun -n1 -wn1 -N1 sh -c 'echo $SLURMD_NODENAME; ls $SCRATCH' >fetched")
+    user, job = submit(site, f"set -e; {STAGE}; {pause(1)}; srun -n2 -wn1 -N1 sh -c '{change}'; {pause(2)}; "
+                             f"srun -n1 -wn1 -N1 sh -c 'echo $SLURMD_NODENAME; {listing}' >fetched")
     wait_until((user.home / "paused1").exists, "the first pause")
     site.set_state("n1", "DRAIN")
     site.switch_off_and_on("n1", wipes=False)
@@ -102,7 +101,23 @@ def test_a_node_that_comes_again_between_runs_shows_no_old_files(ferry, is_older
     wait_until(lambda: site.state_of("n2") == "drained", "n2 to be free")
     (user.home / "go2").touch()
     expect_end(site, user, job, "COMPLETED 0:0")
-    assert user.read("fetched") == f"n1\n{job}.3\n"
+    return site, job, user.read("fetched")
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_node_that_comes_again_between_runs_shows_no_old_files(ferry, is_older):
+    older = "touch older.2; echo old | tee changed >kept; mkdir d.2; echo gone >d.2/input" if is_older else ""
+    change = "cd $SCRATCH; rm -rf *.2; [ ! -e changed ] || echo new >changed; true"
+    listing = "cd $SCRATCH; ls; [ ! -e kept ] || cat changed kept"
+    site, job, found = come_again_between_runs(ferry, older, change, listing)
+    assert found == f"n1\n{job}.3\n" + is_older * "changed\nkept\nnew\nold\n"
+    if is_older:
+        aside = f"cd {site.scratch}; cat .ferry-store-old-*/changed .ferry-store-old-*/d.2/input"
+        assert site.network.hosts["host1"].shell(aside) == "old\ngone\n"
+
+
+def test_a_node_that_comes_again_is_empty_if_the_script_has_removed_everything(ferry):
+    assert come_again_between_runs(ferry, "touch older", "rm -f $SCRATCH/*", "ls $SCRATCH")[2] == "n1\n"
 
 
 @pytest.mark.parametrize("second, machines", [("n1", ["n2", "n0"]), ("n2", ["n0", "n1"])], ids=["other", "same"])

@@ -12,6 +12,7 @@
 #include "base/log.h"
 #include "image/files/sync.h"
 #include "image/local/in_time.h"
+#include "image/local/older_files.h"
 
 namespace ferry::agent::home {
 namespace {
@@ -323,9 +324,10 @@ void Outbox::survey(Item& item) {
       round.authority.credentials.job != item.outcome.job || round.gather.precedes_launcher;
   const auto decoys = is_recovery ? local::Decoys::are_ignored : local::Decoys::count;
   worker().run(
-      [store = item.store, roots = item.roots, decoys] {
+      [store = item.store, roots = item.roots, decoys]() -> Result<Parcel> {
         std::vector<local::StoredRoot> needed = roots;
         std::erase_if(needed, std::bind_front(&local::Store::can_do_without, store));
+        for (const local::StoredRoot& root : needed) FERRY_TRY(set_superseded_files_aside(root));
         Result<Parcel> parcel = image::home::survey(needed, decoys);
         if (parcel) sync_changes(*parcel);
         return parcel;

@@ -2,6 +2,7 @@
 //   stay MACHINE FROM-UNTIL    the script had the machine then, and ranks have left it
 //   clear MACHINE              the files of all stays above have been set aside
 //   MACHINE                    it is barred
+//   left MACHINE ROLE UNTIL    ranks that began there have taken its files along, for that role
 #include "cli/rejoin/old_files.h"
 
 #include <fcntl.h>
@@ -10,7 +11,6 @@
 #include <utmpx.h>
 
 #include <cstring>
-#include <filesystem>
 #include <ranges>
 
 #include "agent/contact.h"
@@ -20,6 +20,7 @@
 #include "base/random.h"
 #include "base/text.h"
 #include "cli/launch/allocation_notes.h"
+#include "image/local/older_files.h"
 #include "image/local/paths.h"
 #include "image/local/roots.h"
 #include "image/local/seal.h"
@@ -32,10 +33,21 @@ namespace ferry::cli {
 namespace {
 
 constexpr const char* old_files_note = "old-files";
+constexpr const char* same_everywhere_note = "same-everywhere";  // a path on each line
 
 struct OldFiles {
   std::map<std::string, std::vector<std::string>> stays;  // that are not yet cleared, by machine
   std::set<std::string> barred;
+  std::map<std::pair<std::string, std::string>, std::string> left;  // by machine and role
+};
+
+struct OldFilesOrder {
+  std::vector<std::string> stays;  // each "FROM-UNTIL", in Unix milliseconds
+  // Unless it is empty, the time at which the machine's files left for the role that now gets it.
+  std::string left;
+  JobId job = 0;  // that brings that role's files
+  std::vector<std::string> same_everywhere;
+  image::local::Disks callers_disks;
 };
 
 OldFiles read_old_files(const std::string& first) {
@@ -46,6 +58,7 @@ OldFiles read_old_files(const std::string& first) {
     if (words.size() == 1) record.barred.emplace(words[0]);
     if (words.size() == 2) record.stays[std::string(words[1])].clear();
     if (words.size() == 3) record.stays[std::string(words[1])].emplace_back(words[2]);
+    if (words.size() == 4) record.left[{std::string(words[1]), std::string(words[2])}] = words[3];
   }
   return record;
 }
@@ -89,14 +102,15 @@ bool has_logged_in(Duration since) {
 }
 
 // The seals go first. Without them, no return takes a missing file for one that was removed.
-Result<> set_aside_in(const image::local::WalkRules& rules, const std::vector<std::string>& stays) {
+Result<> set_aside_in(const image::local::WalkRules& rules, const OldFilesOrder& order) {
   namespace local = image::local;
   const std::string& root = rules.root;
   const Fd top(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!top) return errno == ENOTDIR ? Result<>() : fail_errno("cannot open {}", root);
   const auto is_old = [&](const std::optional<local::Status>& status) {
-    return status && std::ranges::any_of(
-                         stays, [&](const auto& stay) { return is_from_stay(*status, stay); });
+    return status && std::ranges::any_of(order.stays, [&](const auto& stay) {
+             return is_from_stay(*status, stay);
+           });
   };
   for (const local::MarkId seal : local::seals_in(root)) {
     std::optional<local::Status> status = local::status_at(AT_FDCWD, local::seal_path(root, seal));
@@ -104,44 +118,43 @@ Result<> set_aside_in(const image::local::WalkRules& rules, const std::vector<st
     if (status && status->times.born != 0s) status->times.changed = status->times.born;
     if (is_old(status)) local::remove_seal(root, seal);
   }
-  const std::string aside = fmt::format("{}old-{:016x}", local::store_prefix, random_number());
+  const std::string aside = local::aside_directory(root, random_number());
   const local::Tree tree = FERRY_TRY(local::walk(top.get(), rules));
+  local::OlderFiles older{time_in(order.left)};
   std::size_t count = 0;
   for (const local::Directory& directory : tree | std::views::reverse) {
-    const Fd from = local::open_below(top.get(), directory.path, O_PATH | O_DIRECTORY);
     for (const local::Entry& entry : directory.entries) {
-      if (!is_old(entry.status)) continue;
-      const char* name = entry.name.c_str();
-      if (S_ISDIR(entry.status.mode)) {
-        unlinkat(from.get(), name, AT_REMOVEDIR);  // unless it has other files
-        continue;
+      const std::string path = local::joined(directory.path, entry.name);
+      if (!is_old(entry.status)) {
+        if (entry.status.owner == geteuid() && entry.status.times.changed <= older.left &&
+            !image::is_within_any(local::joined(root, path), order.same_everywhere))
+          older.paths.push_back(path);
+      } else if (S_ISDIR(entry.status.mode)) {
+        unlinkat(top.get(), path.c_str(), AT_REMOVEDIR);  // unless it has other files
+      } else {
+        FERRY_TRY(local::move_aside(root, path, aside));
+        ++count;
       }
-      const std::string to = local::joined(local::joined(root, aside), directory.path);
-      if (count++ == 0) mkdirat(top.get(), aside.c_str(), 0700);
-      std::error_code shows_below;
-      std::filesystem::create_directories(to, shows_below);
-      // Two runs side by side may both do this, and then one finds the file gone.
-      if (renameat(from.get(), name, AT_FDCWD, local::joined(to, name).c_str()) != 0 &&
-          local::status_at(AT_FDCWD, local::joined(local::joined(root, directory.path), name)))
-        return fail_errno("cannot rename {}", local::joined(root, directory.path) + "/" + name);
     }
   }
-  if (count > 0) say("{} old files are now in {}", count, local::joined(root, aside));
-  return {};
+  if (count > 0) say("{} old files are now in {}", count, aside);
+  if (older.paths.empty()) return {};
+  say("older files that the script has changed or removed will go to {}",
+      local::aside_directory(root, order.job));
+  return local::list_older_files(root, order.job, older);
 }
 
 // A job that runs there now may use the files, as when it finds its input staged already.
 Result<std::string> run_set_aside(const std::string& first, const scheduler::Member& member,
-                                  const std::vector<std::string>& stays) {
+                                  OldFilesOrder order) {
   // Not a timeout: Slurm's times are in whole seconds.
   FERRY_TRY(scheduler::check_sole_use(first, member.node, unix_time() + 1s));
   std::vector<std::string> command = {own_executable(), "keep"};
-  for (const std::string& stay : stays) command.push_back("--set-aside=" + stay);
   constexpr std::size_t digits_max = 64 * kibibyte;  // of one argument
-  const std::string disks =
-      fmt::format("{:02x}", fmt::join(encode(FERRY_TRY(image::local::describe_disks())), ""));
-  for (std::size_t start = 0; start < disks.size(); start += digits_max)
-    command.push_back("--callers-disks=" + disks.substr(start, digits_max));
+  order.callers_disks = FERRY_TRY(image::local::describe_disks());
+  const std::string digits = fmt::format("{:02x}", fmt::join(encode(order), ""));
+  for (std::size_t start = 0; start < digits.size(); start += digits_max)
+    command.push_back("--set-aside=" + digits.substr(start, digits_max));
   const protocol::AgentOptions step{.allocation = member.allocation, .step_name = "ferry-clear"};
   return scheduler::ask(scheduler::output_of(
       scheduler::step_command(std::array{member.node}, step, command).arguments));
@@ -157,6 +170,15 @@ void note_stay(const std::string& first, const std::string& allocation,
   append_old_files(first, fmt::format("stay {} {}-{}", machine, *from / 1ms, unix_time() / 1ms));
 }
 
+void note_files_taken_along(const protocol::JobSpec& spec, const std::string& machine,
+                            const std::string& role) {
+  const std::string& first = spec.agents.allocation;
+  for (const std::string& path : spec.declared.same_everywhere) {
+    if (!append_allocation_note(first, same_everywhere_note, path)) return;
+  }
+  append_old_files(first, fmt::format("left {} {} {}", machine, role, unix_time() / 1ms));
+}
+
 void note_old_files(const std::string& first, const std::string& machine) {
   if (!read_old_files(first).stays.contains(machine)) append_old_files(first, machine);
 }
@@ -165,10 +187,16 @@ std::set<std::string> barred_machines(const std::string& first) {
   return read_old_files(first).barred;
 }
 
-bool clear_old_files(const std::string& first, const scheduler::Member& member) {
-  const std::vector<std::string> stays = read_old_files(first).stays[member.node];
-  if (stays.empty()) return true;
-  const Result<std::string> output = run_set_aside(first, member, stays);
+bool clear_old_files(const std::string& first, const scheduler::Member& member,
+                     std::optional<JobId> job) {
+  OldFiles record = read_old_files(first);
+  OldFilesOrder order{record.stays[member.node], job ? record.left[{member.node, member.role}] : "",
+                      job.value_or(0)};
+  if (order.stays.empty() && order.left.empty()) return true;
+  const std::string declared = read_allocation_note(first, same_everywhere_note);
+  for (const std::string_view path : split(declared, "\n"))
+    order.same_everywhere.emplace_back(path);
+  const Result<std::string> output = run_set_aside(first, member, order);
   if (output) {
     for (const std::string_view line : split(*output, "\n"))
       say("the script has had {} before; {}", member.node, line.substr(line.find(' ') + 1));
@@ -183,30 +211,30 @@ bool clear_old_files(const std::string& first, const scheduler::Member& member) 
   return false;
 }
 
-Result<> set_old_files_aside(const std::vector<std::string>& stays,
-                             const std::vector<std::string>& callers_disks) {
+Result<> set_old_files_aside(const std::vector<std::string>& pieces) {
   namespace local = image::local;
-  if (has_logged_in(start_of(stays.front()))) return fail("some may be those of a login session");
   Bytes bytes;
-  for (const std::string_view digits : callers_disks) {
+  for (const std::string_view digits : pieces) {
     for (std::size_t start = 0; start < digits.size(); start += 2)
       bytes.push_back(
           std::byte(parse_number<std::uint8_t>(digits.substr(start, 2), 16).value_or(0)));
   }
-  const auto callers = FERRY_TRY(decode<local::Disks>(bytes));
+  const auto order = FERRY_TRY(decode<OldFilesOrder>(bytes));
+  if (!order.stays.empty() && has_logged_in(start_of(order.stays.front())))
+    return fail("some may be those of a login session");
   const local::Scope scope{.temporary_directory = scheduler::variable("TMPDIR"),
                            .home_directory = scheduler::variable("HOME"),
                            .own_paths = {agent::ferry_home()},
                            .accepted = {{std::string(name_of(Loss::local_files))}}};
   const local::Disks here = FERRY_TRY(local::describe_disks());
-  const local::Roots roots = FERRY_TRY(local::find_roots(scope, here, callers));
+  const local::Roots roots = FERRY_TRY(local::find_roots(scope, here, order.callers_disks));
   for (const std::string& root : roots.paths) {
     local::WalkRules rules{.root = root, .searches_others = true, .accepted = scope.accepted};
     for (const std::string& path : roots.staying) {
       if (path != root && local::is_within(path, root))
         rules.excluded.insert(local::relative_to(path, root));
     }
-    FERRY_TRY(set_aside_in(rules, stays));
+    FERRY_TRY(set_aside_in(rules, order));
   }
   return {};
 }

@@ -64,6 +64,7 @@ class SlurmLender : public Lender {
     read_at_ = {};
     if (has_joined) {
       note_stay(first, loan.allocation.empty() ? first : loan.allocation, loan.machine);
+      if (have_ranks_begun_on(loan.machine)) note_files_taken_along(spec_, loan.machine, role);
       note_files_leave(spec_, role, loan.allocation);
     }
     if (loan.allocation.empty()) return;
@@ -98,6 +99,13 @@ class SlurmLender : public Lender {
                                [&](NodeId node) { return spec_.nodes[node].role == role; });
   }
 
+  bool have_ranks_begun_on(const std::string& machine) const {
+    return std::ranges::any_of(spec_.first_nodes, [&](NodeId node) {
+      const protocol::NodeSpec& place = spec_.nodes[node];
+      return machine == (place.former.empty() ? place.name : place.former.front().name);
+    });
+  }
+
   bool is_in_job(const Member& member) const {
     return std::ranges::count(spec_.nodes, member.allocation, &protocol::NodeSpec::allocation) > 0;
   }
@@ -121,7 +129,7 @@ class SlurmLender : public Lender {
       if (member.role != wish.role || is_in_job(member)) continue;
       if (member.node.empty()) waiting = &member;
       if (member.node.empty() || member.is_preempted) continue;
-      if (!clear_old_files(spec_.agents.allocation, member)) return fail("");
+      if (!clear_old_files(spec_.agents.allocation, member, spec_.id)) return fail("");
       return Loan{member.node, member.allocation};
     }
     if (waiting == nullptr) return request(wish, now, excluded);
