@@ -22,6 +22,7 @@
 #include "image/gpu/use.h"
 #include "image/keeper/pid_range.h"
 #include "image/local/closed_view.h"
+#include "image/local/neighbours.h"
 #include "image/local/outside_roots.h"
 #include "image/parts/raw_listings.h"
 
@@ -43,6 +44,21 @@ std::string notice_of_written(const std::string& rank, const std::set<std::strin
   if (paths.size() > named_max)
     text += fmt::format("ferry:   and {} more\n", paths.size() - named_max);
   return text;
+}
+
+// Back on its first node, a rank sees the directory that it knew.
+std::string notice_of_service(const std::string& rank, const image::Process& process,
+                              bool is_first_node) {
+  const auto& left = process.left_host();
+  if (!left) return "";
+  const auto path = image::local::find_opened_in(left->services, process.keeper_pid(),
+                                                 is_first_node ? left->arrived : Duration::max());
+  if (!path) return "";
+  return fmt::format(
+      "ferry: {} has opened {} after a move, and may have got another node's version, since that "
+      "directory was taken for a service's and has not travelled. Name it in a variable or an "
+      "argument, or give --same-everywhere for it if any node's will do\n",
+      rank, *path);
 }
 
 }  // namespace
@@ -268,6 +284,12 @@ void Ranks::end_if_over(Rank rank) {
                 [&](const std::string& path) { return !named_files_.insert(path).second; });
   if (!hosted->written_outside.empty()) {
     warning += notice_of_written(describe(rank), hosted->written_outside);
+    if (report.exited) report.exit_status = protocol::exit_stopped_by_ferry;
+  }
+  if (const std::string notice =
+          notice_of_service(describe(rank), *hosted->process, context_.is_first_node_of(rank));
+      !notice.empty()) {
+    warning += notice;
     if (report.exited) report.exit_status = protocol::exit_stopped_by_ferry;
   }
   ++departures_;

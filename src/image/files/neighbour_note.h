@@ -8,4 +8,7 @@ namespace ferry::image {
 
 constexpr std::string_view neighbour_note_suffix = ".beside";
 
+// The first file or directory that such a process has opened on a mount, after each move.
+constexpr std::string_view opened_mount_note_suffix = ".opened";
+
 }  // namespace ferry::image

@@ -9,6 +9,7 @@
 #include "image/guest/kept_errno.h"
 #include "image/guest/note_text.h"
 #include "image/guest/state.h"
+#include "image/keeper/owner_requests.h"
 
 namespace ferry::image {
 namespace {
@@ -47,10 +48,12 @@ void write_way_note(const Path& path) {
       path);
 }
 
-// A name that leads down from the working directory meets mostly links that travel, and any number
-// of them.
-bool leaves_working_directory(const char* name) {
-  return name != nullptr && (*name == '/' || std::string_view(name).starts_with("../"));
+// On the way down from the working directory, the user's own links travel, and may be any number.
+bool may_stay_behind(std::string_view name, const struct stat& link) {
+  Path working;
+  return name.starts_with('/') || name.starts_with("../") || link.st_uid != syscall(SYS_geteuid) ||
+         link.st_uid == keeper::overflow_id ||
+         (working.read_link("/proc/thread-self/cwd") && working.view() == "/");
 }
 
 void note_link(const Path& link) {
@@ -64,12 +67,12 @@ void note_link(const Path& link) {
 // A link that is newer than the rank may be its own, of which it can make any number.
 void note_first_link_in(std::string_view name) {
   if (is_system_path(name, true)) return;
-  for_each_above(name, [](const Path& directory) {
+  for_each_above(name, [name](const Path& directory) {
     struct stat link{};
     struct stat rank{};
     if (syscall(SYS_lstat, directory.c_str(), &link) != 0 || !S_ISLNK(link.st_mode)) return true;
     if (syscall(SYS_stat, scratch_mount, &rank) == 0 &&
-        to_duration(link.st_ctim) < to_duration(rank.st_ctim))
+        to_duration(link.st_ctim) < to_duration(rank.st_ctim) && may_stay_behind(name, link))
       note_link(directory);
     return false;
   });
@@ -92,19 +95,34 @@ void note_neighbour(std::string_view path) {
   });
 }
 
+// Each host numbers its mounts in its own way.
+void note_first_on_mount(int descriptor, std::string_view suffix) {
+  static std::array<std::atomic<std::uint64_t>, 64> known;
+  struct statx found{};
+  if (move_count() == 0 ||
+      syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH, STATX_MNT_ID, &found) != 0)
+    return;
+  const std::uint64_t key = hash_of({found.stx_mnt_id, move_count() + note_hash(suffix)});
+  if (Path path; known[key % known.size()].exchange(key) != key && read_path_of(descriptor, path))
+    write_note(ShortPath().append("{}/{:x}{}", notes_directory, key, suffix), path);
+}
+
 }  // namespace
 
 // Only what the user may write can be a root, or lie in one as the user's.
 void note_way_to(int descriptor, const char* name, bool is_users) {
   static std::array<std::atomic<std::uint64_t>, 64> known;  // directories
+  const bool is_root = syscall(SYS_geteuid) == 0;
+  if (is_root) note_first_on_mount(descriptor, opened_mount_note_suffix);
   Path path;
   if (!read_path_of(descriptor, path) || is_system_path(path.view(), is_users)) return;
   const std::string_view directory = without_last_name(path.view());
-  const std::string_view way = leaves_working_directory(name) ? without_last_name(name) : directory;
+  const bool has_way = name != nullptr && std::string_view(name).find('/') != path.view().npos;
+  const std::string_view way = has_way ? without_last_name(name) : directory;
   const std::uint64_t key = hash_of({note_hash(directory), note_hash(way) + (is_users ? 1 : 0)});
   if (known[key % known.size()] == key) return;
   if (way != directory) note_first_link_in(name);
-  if (syscall(SYS_geteuid) == 0) note_neighbour(path.view());
+  if (is_root) note_neighbour(path.view());
   Path unlisted;
   unlisted.append("{}", unlisted_name_in(path.view()));
   if (!unlisted.view().empty() && (is_users || syscall(SYS_access, unlisted.c_str(), W_OK) == 0))
@@ -115,21 +133,11 @@ void note_way_to(int descriptor, const char* name, bool is_users) {
 void note_way_into(const char* name) {
   const KeptErrno kept;
   // The first call tells whether the name can be read at all.
-  if (syscall(SYS_access, name, X_OK) == 0 && leaves_working_directory(name))
-    note_first_link_in(Path().append("{}/", name).view());
+  if (syscall(SYS_access, name, X_OK) == 0) note_first_link_in(Path().append("{}/", name).view());
 }
 
-// Each host numbers its mounts in its own way.
 void note_written_mount(int descriptor) {
-  static std::array<std::atomic<std::uint64_t>, 64> known;
-  struct statx found{};
-  if (move_count() == 0 ||
-      syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH, STATX_MNT_ID, &found) != 0)
-    return;
-  const std::uint64_t key = hash_of({found.stx_mnt_id, move_count()});
-  if (Path path; known[key % known.size()].exchange(key) != key && read_path_of(descriptor, path))
-    write_note(ShortPath().append("{}/{:x}{}", notes_directory, key, written_mount_note_suffix),
-               path);
+  note_first_on_mount(descriptor, written_mount_note_suffix);
 }
 
 }  // namespace ferry::image

@@ -18,6 +18,7 @@
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
 #include "image/local/mounted_directories.h"
+#include "image/local/neighbours.h"
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
@@ -50,11 +51,11 @@ Result<Plan> receive_plan(Stream& stream) {
     if (const Result<std::string> trial = in_time([root] { return make_trial_store(root); }))
       trials.push_back(*trial);
   }
-  std::vector<std::string> present = plan->neighbours;
-  std::erase_if(present, [](const std::string& path) {
-    return !works_in_time(
-        [path] { return S_ISDIR(status_at(AT_FDCWD, path).value_or(Status()).mode); });
-  });
+  std::vector<Findings::Neighbour> present;
+  for (const std::string& path : plan->neighbours) {
+    if (const auto bytes = in_time([path] { return room_beside(path); }))
+      present.push_back({path, *bytes});
+  }
   plan = send_message(stream, Findings{trials, present}).and_then([&] {
     return receive_message<Plan>(stream);
   });

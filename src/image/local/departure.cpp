@@ -418,7 +418,8 @@ struct Departure::State {
   bool leaves_ranks_running = false;  // in the last pass
   MountedDirectories mounted;
   std::vector<std::string> neighbours;    // see neighbours.h
-  std::set<std::string> services;         // those of them that stay
+  std::set<std::string> services;         // those of them that stay, here or earlier
+  std::set<std::string> sockets;          // in those that travel
   std::vector<std::string> others_files;  // see ViewPlan
 
   // When the ranks began to see this host's disks.
@@ -451,6 +452,7 @@ struct Departure::State {
   // The ranks run on after the first pass, and might begin to use one.
   Result<> leave_out_neighbours() {
     if (neighbours.empty()) return {};
+    sources->left_out.insert(sockets.begin(), sockets.end());
     const SystemChanges::Report report = FERRY_TRY(scope.system_changes->collect());
     for (const std::string& path : neighbours) {
       if (has_changed_in(path, report))
@@ -534,6 +536,8 @@ struct Departure::State {
   Result<> choose_sources(Stream& stream, std::span<const int> pids) {
     const auto destination = FERRY_TRY(receive_message<Disks>(stream));
     if (!store) add_homes_above_work(scope);
+    if (store && store->left_host())
+      services.insert(store->left_host()->services.begin(), store->left_host()->services.end());
     Result<Sources> found = open_sources(scope, store.get(), destination, arrived());
     if (!found && found.error().loss != Loss::local_files) return tl::unexpected(found.error());
     // The reason for that refusal may lie in what is served.
@@ -557,9 +561,10 @@ struct Departure::State {
     if (!question.may_be_served.empty() || !question.neighbours.empty()) {
       FERRY_TRY(send_message(stream, question));
       auto [trials, present] = FERRY_TRY(receive_message<Findings>(stream));
-      neighbours = std::move(present);
-      for (const std::string& path : neighbours) {
-        if (holds_service(path, scope.started, sources->mounts)) services.insert(path);
+      for (const auto& [path, room_bytes] : present) {
+        neighbours.push_back(path);
+        auto staying = staying_part_of(path, room_bytes, scope.started, sources->mounts);
+        (staying.contains(path) ? services : sockets).merge(staying);
       }
       mounted.take_trials(trials);
       served = served_roots(trials, points);
@@ -667,6 +672,7 @@ struct Departure::State {
       std::set<std::string> staying = sources->roots.staying;
       staying.merge(mounted.served());
       plan.left_host = {FERRY_TRY(describe_disks()), {staying.begin(), staying.end()}};
+      plan.left_host->services.assign(services.begin(), services.end());
     }
     if (trees.empty()) return plan;
     for (std::size_t index = 0; index < trees.size(); ++index) {

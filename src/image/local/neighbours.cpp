@@ -1,6 +1,7 @@
 #include "image/local/neighbours.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 
 #include "base/hang_watch.h"
 #include "image/files/neighbour_note.h"
@@ -31,17 +32,19 @@ std::vector<std::string> entries_on_disk(const std::string& directory, const Mou
 
 using FileTest = std::function<bool(const std::string&, const Status&)>;
 
-bool has_socket_or(const FileTest& test, const std::string& path, const Mounts& mounts) {
+bool has_any(const FileTest& test, const std::string& path, const Mounts& mounts) {
   const WorkingAt working(path);
   const Status status = status_at(AT_FDCWD, path).value_or(Status());
-  const auto has_one = [&](const auto& entry) { return has_socket_or(test, entry, mounts); };
-  return S_ISSOCK(status.mode) || test(path, status) ||
+  const auto has_one = [&](const auto& entry) { return has_any(test, entry, mounts); };
+  return test(path, status) ||
          (S_ISDIR(status.mode) && std::ranges::any_of(entries_on_disk(path, mounts), has_one));
 }
 
 bool is_in_use_since(const std::string& path, Duration since, const Mounts& mounts) {
-  return has_socket_or([=](auto&, const Status& status) { return status.times.changed >= since; },
-                       path, mounts);
+  const auto shows_use = [=](auto&, const Status& status) {
+    return S_ISSOCK(status.mode) || status.times.changed >= since;
+  };
+  return has_any(shows_use, path, mounts);
 }
 
 Version version_as_neighbour(const std::string& path) {
@@ -67,16 +70,45 @@ bool has_changed_in(const std::string& directory, const SystemChanges::Report& r
   return overlaps_any(directory, report.changed);
 }
 
-bool holds_service(const std::string& directory, Duration job_started, const Mounts& mounts) {
+Result<std::uint64_t> room_beside(const std::string& directory) {
+  struct statvfs disk{};
+  if (!S_ISDIR(status_at(AT_FDCWD, directory).value_or(Status()).mode) ||
+      statvfs(directory_of(directory).c_str(), &disk) != 0)
+    return fail("{} is no directory", directory);
+  return disk.f_blocks == 0 ? UINT64_MAX : disk.f_bavail * disk.f_frsize;
+}
+
+// The job's own files need room too. A database has a socket, or a file that is being written.
+std::set<std::string> staying_part_of(const std::string& directory, std::uint64_t room_bytes,
+                                      Duration job_started, const Mounts& mounts) {
   constexpr std::uint64_t small_bytes_max = 64 * mebibyte;
+  constexpr std::size_t small_files_max = 10'000;
   std::uint64_t bytes = 0;
+  std::size_t files = 0;
   bool is_written = false;
-  const auto completes_it = [&](const std::string& path, const Status& status) {
+  std::set<std::string> sockets;
+  const auto makes_it_stay = [&](const std::string& path, const Status& status) {
     bytes += status.allocated_bytes;
-    is_written = is_written || (status.times.changed >= job_started && has_writer(path));
-    return is_written && bytes > small_bytes_max;
+    if (S_ISSOCK(status.mode)) sockets.insert(path);
+    is_written = is_written ||
+                 (S_ISREG(status.mode) && status.times.changed >= job_started && has_writer(path));
+    return bytes > room_bytes / 2 || (++files > small_files_max && !sockets.empty()) ||
+           (bytes > small_bytes_max && (is_written || !sockets.empty()));
   };
-  return has_socket_or(completes_it, directory, mounts);
+  return has_any(makes_it_stay, directory, mounts) ? std::set{directory} : sockets;
+}
+
+std::optional<std::string> find_opened_in(const std::vector<std::string>& services, int pid,
+                                          Duration until) {
+  if (services.empty()) return std::nullopt;
+  for (const auto& note : list_notes(pid).value_or(FilePaths())) {
+    if (note.extension().native() != opened_mount_note_suffix) continue;
+    const std::string path = link_target_at(AT_FDCWD, note);
+    if (is_within_any(path, services) &&
+        status_at(AT_FDCWD, note).value_or(Status()).times.modified < until)
+      return path;
+  }
+  return std::nullopt;
 }
 
 Ledger ledger_of_neighbours(const std::string& root, const std::vector<std::string>& neighbours) {

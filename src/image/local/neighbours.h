@@ -1,7 +1,8 @@
 // The root of a job of root's reaches above its working directory, and so may take in the
 // directories of the node's services. One that another program has changed during the job may as
 // well be input that the script has renewed. So it travels, and the return leaves it alone unless
-// the group has changed it. Only an evident service's stays, and the ranks see the destination's.
+// the group has changed it. A large one stays if it is evidently a service's, or finds no room. The
+// ranks then see the destination's, and one that opens it or a file in it ends with an error.
 #pragma once
 
 #include "image/local/changes.h"
@@ -19,8 +20,17 @@ std::vector<std::string> find_busy_neighbours(const Roots& roots, const Scope& s
 
 bool has_changed_in(const std::string& directory, const SystemChanges::Report& report);
 
-// Whether it has a socket, or is large and has a file that is being written, as a database does.
-bool holds_service(const std::string& directory, Duration job_started, const Mounts& mounts);
+// At the destination: the free bytes on the disk above it, or an error if it is no directory.
+Result<std::uint64_t> room_beside(const std::string& directory);
+
+// The directory itself if it stays, and otherwise the sockets in it.
+std::set<std::string> staying_part_of(const std::string& directory, std::uint64_t room_bytes,
+                                      Duration job_started, const Mounts& mounts);
+
+// What the rank of `pid` has opened in the `services` that have stayed, after a move and before the
+// Unix time `until`.
+std::optional<std::string> find_opened_in(const std::vector<std::string>& services, int pid,
+                                          Duration until);
 
 // The lines by which every copy of `root` knows the busy neighbours that have travelled in it.
 Ledger ledger_of_neighbours(const std::string& root, const std::vector<std::string>& neighbours);

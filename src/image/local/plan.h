@@ -68,8 +68,12 @@ struct ViewPlan {
 };
 
 struct Findings {
-  std::vector<std::string> trials;      // the stores that it has made in those that may be served
-  std::vector<std::string> neighbours;  // those that it has too
+  struct Neighbour {
+    std::string path;
+    std::uint64_t room_bytes = 0;
+  };
+  std::vector<std::string> trials;    // the stores that it has made in those that may be served
+  std::vector<Neighbour> neighbours;  // those that it has too
 };
 
 struct Plan {

@@ -30,6 +30,7 @@ struct LeftHost {
   std::vector<std::string> staying;           // see staying_paths()
   std::vector<std::string> writable_outside;  // see Roots
   std::vector<std::string> others_files;      // see ViewPlan
+  std::vector<std::string> services;          // see neighbours.h
   Duration arrived{};  // when the ranks left it, by the clock of this host's files
 };
 
