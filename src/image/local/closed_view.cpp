@@ -1,12 +1,14 @@
 #include "image/local/closed_view.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include "base/hang_watch.h"
 #include "image/files/noted.h"
 #include "image/files/notes.h"
 #include "image/local/paths.h"
 #include "image/local/root_links.h"
+#include "image/local/walk.h"
 #include "image/proc.h"
 
 namespace ferry::image::local {
@@ -77,13 +79,29 @@ class ViewCloser {
   std::set<std::string> open_;
 };
 
-std::set<std::string> users_files_in(const std::string& directory) {
-  std::set<std::string> files;
+// Stays on the mount of `directory`.
+Result<> add_users_new_files(const std::string& directory, const Mounts& mounts, Duration since,
+                             std::set<std::string>& files) {
+  FERRY_TRY(check_not_abandoned());
+  const WorkingAt working(directory);
   for (const std::string path : list_directory(directory).value_or(FilePaths())) {
+    if (std::ranges::count(mounts, path, &Mount::point) > 0 || is_own_name(last_name_of(path)))
+      continue;
     const Status status = status_at(AT_FDCWD, path).value_or(Status());
-    if (S_ISREG(status.mode) && status.owner == geteuid()) files.insert(path);
+    if (S_ISDIR(status.mode)) FERRY_TRY(add_users_new_files(path, mounts, since, files));
+    if (S_ISREG(status.mode) && status.owner == geteuid() && status.times.modified >= since)
+      files.insert(path);
   }
-  return files;
+  return {};
+}
+
+// The highest directory above `path` that can be searched down to it, up to the rank's mount.
+std::string top_of_search(std::string path, const Mounts& seen) {
+  const Mount* const mount = mount_at(path, seen);
+  while (mount != nullptr && path != mount->point &&
+         (access(directory_of(path).c_str(), R_OK) == 0 || errno == ENOENT))
+    path = directory_of(path);
+  return path;
 }
 
 }  // namespace
@@ -119,14 +137,20 @@ std::vector<Bind> ClosedView::others_files() const {
 Result<std::set<std::string>> written_in_closed_view(int pid, const LeftHost& left,
                                                      const Scope& scope) {
   std::set<std::string> paths = noted_paths(pid, {written_mount_note_suffix});
-  if (read_link(seen_by(pid, raw_lister_path)))
-    paths.insert(left.others_files.begin(), left.others_files.end());
   const Disks here = FERRY_TRY(describe_disks());
   const ViewCloser closer({left.disks, left.staying}, scope, here);
+  const Mounts seen = without_covered(FERRY_TRY(read_mounts(pid)));
   // Only the first file on each mount has a note, and that may have been a draft.
-  for (const std::string& path : std::set(paths)) {
-    if (closer.must_close(path) && !status_at(AT_FDCWD, seen_by(pid, path)))
-      paths.merge(users_files_in(directory_of(path)));
+  std::set<std::string> tops;
+  for (const std::string& path : paths) {
+    if (closer.must_close(path)) tops.insert(top_of_search(path, seen));
+  }
+  if (read_link(seen_by(pid, raw_lister_path))) {
+    paths.insert(left.others_files.begin(), left.others_files.end());
+    for (const Bind& open : closer.closings(seen)) tops.insert(open.to);
+  }
+  for (const std::string& top : tops) {
+    if (real_file_seen_by(pid, top)) FERRY_TRY(add_users_new_files(top, seen, left.arrived, paths));
   }
   std::erase_if(paths, [&](const std::string& path) {
     const auto status = closer.must_close(path) ? real_file_seen_by(pid, path) : std::nullopt;
