@@ -239,7 +239,10 @@ class EarlyRoot {
     if (ftruncate(draft.get(), static_cast<off_t>(file.state.size)) != 0)
       return fail_errno("cannot write {}", file.path);
     const bool is_finished = FERRY_TRY(receive_message<bool>(stream));
-    if (!give_rights(draft.get(), file) ||
+    const auto reserve = [&](const Extent& extent) {
+      return fallocate(draft.get(), FALLOC_FL_KEEP_SIZE, extent.start, extent.size()) == 0;
+    };
+    if (!std::ranges::all_of(file.reserved, reserve) || !give_rights(draft.get(), file) ||
         !set_time_of_modification(draft.get(), file.state.modified))
       return {};
     const Result<FileState> state = state_of_open(draft.get(), file.path);

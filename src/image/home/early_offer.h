@@ -12,6 +12,7 @@
 
 #include <unistd.h>
 
+#include "image/files/contents.h"
 #include "image/local/identity.h"
 #include "image/local/status.h"
 #include "image/wire.h"
@@ -28,6 +29,7 @@ struct OfferedFile {
   // If the group has renamed a file that left: its name and state at that time.
   std::string old_path;
   local::FileState old_state;
+  std::vector<Extent> reserved;  // within its size
 };
 
 // Messages go one by one, since a list may be longer than a block.

@@ -19,6 +19,8 @@ namespace {
 
 // Each may have a descriptor until it is sent. The others go in the next rounds.
 constexpr std::size_t offered_files_max = 128;
+// An offer must fit into a message.
+constexpr std::size_t reserved_extents_max = 1024;
 // A file is sent again no sooner than this rate allows, so that a long history takes little of the
 // network.
 constexpr double early_bytes_per_second = 16 * mebibyte;
@@ -174,9 +176,12 @@ std::optional<OfferedFile> EarlySender::describe(const std::string& path, const 
   // The node's own file must get a new name by a link, since others may have it open.
   if (!S_ISREG(status->mode) || (status->links > 1 && original)) return {};
   Fd opened = open_file(path_to(place.get()), O_RDONLY | O_NONBLOCK | O_NOATIME).value_or(Fd());
+  if (!opened) return {};
   // Reserved space looks like a hole, and the return would not give it to an equal copy.
-  if (!opened || (has_holes(opened.get(), file.state) && !reserved_extents(opened.get()).empty()))
-    return {};
+  if (has_holes(opened.get(), file.state)) file.reserved = reserved_extents(opened.get());
+  for (Extent& extent : file.reserved) extent.end = std::min<off_t>(extent.end, file.state.size);
+  std::erase_if(file.reserved, [](const Extent& extent) { return extent.end <= extent.start; });
+  if (file.reserved.size() > reserved_extents_max) return {};
   open_[path] = std::move(opened);
   return file;
 }
