@@ -15,19 +15,18 @@ namespace {
 
 constexpr std::uint64_t clone_bytes_min = 64 * kibibyte;
 
-bool is_large_single_file(const Versions& versions, const std::string& path) {
-  const FileState& file = versions.after.at(path);
-  return S_ISREG(file.mode) && file.size >= clone_bytes_min && versions.details.at(path).links == 1;
+bool is_large_file(const FileState& file) {
+  return S_ISREG(file.mode) && file.size >= clone_bytes_min;
 }
 
-// By path: the first file with its contents, for those that are no hard links of that one.
+// By path: the first file with its contents, for those that have one name.
 std::map<std::string, std::string> find_equal_files(const Versions& versions,
                                                     const std::vector<std::string>& paths) {
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::string> firsts;
   std::map<std::string, std::string> equal;
   for (const std::string& path : paths) {
-    if (!is_large_single_file(versions, path)) continue;
     const FileState& file = versions.after.at(path);
+    if (!is_large_file(file) || versions.details.at(path).links > 1) continue;
     const std::string& first =
         firsts.try_emplace({file.size, file.contents_digest}, path).first->second;
     if (first != path) equal[path] = first;
@@ -59,15 +58,19 @@ Result<> make_clone(const std::string& tree, const std::string& path, const std:
   return {};
 }
 
-// Takes files from the end of `paths` that fill half of the free room, and one at least.
+// Takes files from the end of `paths` that fill half of the free room, and one at least. The names
+// of one file are side by side, and stay together.
 std::vector<std::string> take_batch(std::vector<std::string>& paths, const Versions& versions,
                                     const RealFiles& real) {
   struct statvfs disk{};
   fstatvfs(real.top(), &disk);
   std::vector<std::string> batch;
   for (std::uint64_t bytes = 0; !paths.empty(); paths.pop_back()) {
-    bytes += versions.details.at(paths.back()).allocated_bytes;
-    if (!batch.empty() && bytes > disk.f_bavail * disk.f_frsize / 2) break;
+    if (batch.empty() ||
+        versions.after.at(batch.back()).inode != versions.after.at(paths.back()).inode) {
+      bytes += versions.details.at(paths.back()).allocated_bytes;
+      if (!batch.empty() && bytes > disk.f_bavail * disk.f_frsize / 2) break;
+    }
     batch.push_back(paths.back());
   }
   return batch;
@@ -93,7 +96,8 @@ Result<> fetch_sharing_blocks(const Supply& supply, const Versions& versions, co
     const std::string directory = fmt::format("{}/batch-{}", staging, paths.size());
     if (mkdir(directory.c_str(), S_IRWXU) != 0) return fail_errno("cannot make {}", directory);
     const std::vector<std::string> batch = take_batch(paths, versions, real);
-    const std::string batch_tree = FERRY_TRY(supply.fetch(batch, directory));
+    const std::string batch_tree = FERRY_TRY(
+        supply.fetch(batch, directory, std::bind_front(&SharedBlocks::share_written, &blocks)));
     for (const std::string& path : batch) {
       FERRY_TRY(move_into(tree, batch_tree, path));
       blocks.share(tree, path);
@@ -119,11 +123,12 @@ Result<std::string> fetch_as_clones(const Supply& supply, const Versions& versio
   std::vector<std::string> fetched;
   std::vector<std::string> large;
   for (const std::string& path : std::set(paths.begin(), paths.end())) {
-    const bool is_large = is_large_single_file(versions, path);
+    const bool is_large = is_large_file(versions.after.at(path));
     fetched.push_back(is_large ? local::directory_of(path) : path);
     if (is_large && !equal.contains(path)) large.push_back(path);
   }
-  std::string tree = FERRY_TRY(supply.fetch(fetched, staging));
+  std::ranges::sort(large, {}, [&](const auto& path) { return versions.after.at(path).inode; });
+  std::string tree = FERRY_TRY(supply.fetch(fetched, staging, {}));
   const Fd top = FERRY_TRY(open_file(tree, O_PATH | O_DIRECTORY));
   FERRY_TRY(fetch_sharing_blocks(supply, versions, real, std::move(large), staging, top.get()));
   for (const auto& [path, first] : equal) {

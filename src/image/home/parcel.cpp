@@ -230,10 +230,11 @@ Result<Recipient::Plans> Recipient::receive(const Address& address, Stream& stre
   for (auto left = FERRY_TRY(receive_message<std::uint64_t>(stream)); left > 0; --left) {
     const auto record = FERRY_TRY(receive_long<local::Record>(stream));
     const Versions versions = FERRY_TRY(receive_versions(stream));
-    const auto fetch = [&](const auto& paths, const std::string& staging) -> Result<std::string> {
+    const auto fetch = [&](const auto& paths, const std::string& staging,
+                           const local::OnWritten& on_written) -> Result<std::string> {
       FERRY_TRY(send_long(stream, Request{paths}));
       for (const std::string& warning :
-           FERRY_TRY(local::receive_files(stream, staging, record.root)))
+           FERRY_TRY(local::receive_files(stream, staging, record.root, on_written)))
         log_warning("files: {}", warning);
       return staging + "/tree";
     };
@@ -249,7 +250,7 @@ Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& p
   for (const SurveyedRoot& root : parcel) {
     if (root.is_settled && address.tenure.site == Site::foreign) continue;
     const auto readable = FERRY_TRY(local::ReadableCopy::open(root.stored));
-    const auto fetch = [&](const auto&, const auto&) { return root.stored.tree(); };
+    const auto fetch = [&](const auto&...) { return root.stored.tree(); };
     if (address.tenure.site == Site::foreign)
       FERRY_TRY(tell_neighbours(root.stored, root.versions));
     const Fd lock = FERRY_TRY(local::lock_ledger(root.stored));

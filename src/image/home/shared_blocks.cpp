@@ -12,6 +12,7 @@
 #include "image/local/paths.h"
 #include "image/local/status.h"
 #include "image/proc.h"
+#include "image/wire.h"
 
 namespace ferry::image::home {
 namespace {
@@ -38,6 +39,12 @@ void share_range(int holder, int file, std::uint64_t offset, std::uint64_t bytes
 }
 
 }  // namespace
+
+void SharedBlocks::share_written(int file, off_t offset, ByteView bytes) const {
+  if (const auto holder = holders_.find({offset, digest_of(bytes)}); holder != holders_.end())
+    share_range(std::apply(open_for_blocks, files_[holder->second]).get(), file, offset,
+                bytes.size());
+}
 
 void SharedBlocks::read(int top, const std::string& path, bool shares) {
   const Fd file = open_for_blocks(top, path);

@@ -17,6 +17,8 @@ class SharedBlocks {
   void offer(int top, const std::string& path) { read(top, path, false); }
   // Likewise, and it shares those of earlier files.
   void share(int top, const std::string& path) { read(top, path, true); }
+  // For a block that has just arrived, since its file may not fit whole.
+  void share_written(int file, off_t offset, ByteView bytes) const;
 
  private:
   void read(int top, const std::string& path, bool shares);

@@ -34,7 +34,7 @@ Result<> take_step(const Step& step, const RealFiles& real, const Supply& supply
   Applier applier(real);
   const Staging staging = FERRY_TRY(open_any_staging());
   if (step.kind == Step::Kind::rewrite) {
-    const std::string files = FERRY_TRY(supply.fetch({step.path}, staging.files()));
+    const std::string files = FERRY_TRY(supply.fetch({step.path}, staging.files(), {}));
     FERRY_TRY(applier.use_files_in(files, staging));
   }
   applier.take(step);

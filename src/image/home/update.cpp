@@ -179,6 +179,18 @@ void join_renames(std::vector<Clash>& earlier, Plan& plan) {
   std::ranges::copy_if(plan.clashes, std::back_inserter(earlier), &Clash::is_renamed);
 }
 
+// To the next plan, a file that lacks only its link would look like one that is done.
+void note_linked_files(const Plan& plan, const Versions& versions, Circumstances& circumstances) {
+  for (const Step& step : plan.steps) {
+    const auto detail = versions.details.find(step.path);
+    const bool gives_name =
+        step.kind == Step::Kind::link || (step.kind == Step::Kind::put && step.source == step.path);
+    if (gives_name && detail != versions.details.end() && detail->second.links > 1 &&
+        circumstances.site != Site::foreign)
+      circumstances.split_inodes.insert(versions.after.at(step.path).inode);
+  }
+}
+
 Result<Plan> plan_and_carry_out(const std::string& root, const Versions& versions,
                                 Circumstances circumstances, const Supply& supply,
                                 bool& needs_steps) {
@@ -198,10 +210,11 @@ Result<Plan> plan_and_carry_out(const std::string& root, const Versions& version
       continue;
     }
     Supply listing = supply;
-    listing.fetch = [&](const auto& paths, const auto& staging) -> Result<std::string> {
+    listing.fetch = [&](const auto& paths, const auto& staging,
+                        const auto&) -> Result<std::string> {
       std::string files = FERRY_TRY(!early_steps && has_clones(real)
                                         ? fetch_as_clones(supply, versions, real, paths, staging)
-                                        : supply.fetch(paths, staging));
+                                        : supply.fetch(paths, staging, {}));
       FERRY_TRY(rewrites.add(plan));
       if (!supply.needs_own_copies) return files;
       const auto wanted = files_to_copy(plan, versions, circumstances.job_started);
@@ -214,6 +227,7 @@ Result<Plan> plan_and_carry_out(const std::string& root, const Versions& version
       if (rewrites.remove()) FERRY_TRY(sync_file_system(real));
       return plan;
     }
+    note_linked_files(plan, versions, circumstances);
     // As between XFS projects, in an overlay's lower layer, or for a program that runs here.
     const int refusal = applied ? 0 : applied.error().error_number;
     if ((refusal == EXDEV || refusal == ETXTBSY) &&
@@ -247,7 +261,7 @@ Result<Applied> carry_out(const Plan& plan, const RealFiles& real, const Supply&
     if (needs_file(step)) paths.push_back(step.source);
   }
   if (!paths.empty()) {
-    const std::string files = FERRY_TRY(supply.fetch(paths, staging.files()));
+    const std::string files = FERRY_TRY(supply.fetch(paths, staging.files(), {}));
     FERRY_TRY(applier.use_files_in(files, staging));
     FERRY_TRY(sync_file_system(real));
   }

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "image/home/plan.h"
+#include "image/local/blocks.h"
 
 namespace ferry::image::home {
 
 struct Supply {
   // Makes the group's files available on the root's file system, and says in which directory.
   std::function<Result<std::string>(const std::vector<std::string>& paths,
-                                    const std::string& staging)>
+                                    const std::string& staging, const local::OnWritten&)>
       fetch;
   bool needs_room = false;  // or they are there already
   // Is told when the files are staged, and after each step; see agent/hold_point.h.

@@ -1,6 +1,7 @@
 // A regular file as blocks with digests, so that a later pass sends only those that have changed.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <stop_token>
 
@@ -26,6 +27,9 @@ struct Block {
   std::vector<Extent> data;  // by offsets in the file
   BlockDigest digest;
 };
+
+// Is told of bytes that have just been written to a file.
+using OnWritten = std::function<void(int file, off_t offset, ByteView bytes)>;
 
 // Those with data in `range`, which starts at a block. What a file has lost meanwhile reads as
 // zeros. An error calls the file `name`.

@@ -27,11 +27,11 @@ Result<> send_files(Stream& stream, const StoredRoot& root, const std::set<std::
 }
 
 Result<std::set<std::string>> receive_files(Stream& stream, const std::string& directory,
-                                            const std::string& root) {
+                                            const std::string& root, const OnWritten& on_written) {
   TreeReceiver receiver = FERRY_TRY(TreeReceiver::create(directory, root));
   std::set<std::string> warnings;
   const AcceptedLosses none;
-  FERRY_TRY(receiver.receive(stream, {none, warnings}));
+  FERRY_TRY(receiver.receive(stream, {none, warnings}, on_written));
   FERRY_TRY(receiver.sync());
   return warnings;
 }

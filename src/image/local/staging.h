@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/stream.h"
+#include "image/local/blocks.h"
 #include "image/local/record.h"
 
 namespace ferry::image::local {
@@ -14,6 +15,7 @@ Result<> send_files(Stream& stream, const StoredRoot& root, const std::set<std::
 // Into `directory`/tree, and synced. The directory must be empty, and for the user alone. Messages
 // call the tree `root`. Gives the warnings about metadata that a copy cannot have.
 Result<std::set<std::string>> receive_files(Stream& stream, const std::string& directory,
-                                            const std::string& root);
+                                            const std::string& root,
+                                            const OnWritten& on_written = {});
 
 }  // namespace ferry::image::local

@@ -61,7 +61,9 @@ Result<TreeReceiver::Listing> TreeReceiver::probe_listing() const {
   return listed == made ? Listing::newest_first : Listing::own_order;
 }
 
-Result<TreeReceiver::Changes> TreeReceiver::receive(Stream& stream, const MetadataPolicy& policy) {
+Result<TreeReceiver::Changes> TreeReceiver::receive(Stream& stream, const MetadataPolicy& policy,
+                                                    OnWritten on_written) {
+  on_written_ = std::move(on_written);
   const WorkingAt working(root_);
   policy_ = &policy;
   const auto take = [&](const auto& next) -> Result<> {
@@ -151,6 +153,7 @@ Result<> TreeReceiver::apply(const step::Write& write) {
     offset += count;
     rest = rest.subspan(count);
   }
+  if (on_written_) on_written_(open_.get(), write.offset, write.bytes);
   return check(behind_->add(write.bytes.size()), open_path_);
 }
 

@@ -3,6 +3,7 @@
 
 #include "base/stream.h"
 #include "image/files/sync.h"
+#include "image/local/blocks.h"
 #include "image/local/copied_file.h"
 #include "image/local/steps.h"
 
@@ -20,7 +21,7 @@ class TreeReceiver {
   // write in `directory`.
   static Result<TreeReceiver> create(const std::string& directory, std::string root);
 
-  Result<Changes> receive(Stream& stream, const MetadataPolicy& policy);
+  Result<Changes> receive(Stream& stream, const MetadataPolicy& policy, OnWritten on_written = {});
 
   // All that the passes have changed since the last call, and these files beside the copy.
   Result<> sync(const std::vector<std::string>& others = {});
@@ -63,6 +64,7 @@ class TreeReceiver {
 
   // Within a pass.
   const MetadataPolicy* policy_ = nullptr;
+  OnWritten on_written_;
   Changes changes_;
   Fd open_;
   std::string open_path_;

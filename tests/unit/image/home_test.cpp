@@ -99,7 +99,7 @@ class Home : public testing::Test {
     return home::carry_out(steps, *RealFiles::open(home_), supply());
   }
   Supply supply() {
-    return {[this](const auto&, const auto&) { return copy_.string(); }};
+    return {[this](const auto&...) { return copy_.string(); }};
   }
 
   Plan bring_back() {
@@ -565,7 +565,9 @@ void link_equal_files_at_random(const fs::path& root, std::mt19937& random, unsi
 
 // The first rank leaves with a duplicate. The second works on, leaves too, and works again.
 TEST_F(Home, PartedCopiesKeepTheLinksOfEqualFiles) {
-  for (const unsigned seed : {0, 1, 2, 3, 4, 5, 6, 7, 340, 517, 750, 986}) {
+  // With the last, a fifth of the first plan's steps fail, so that the return plans again.
+  constexpr std::array seeds{0U, 1U, 2U, 3U, 4U, 5U, 6U, 7U, 340U, 517U, 750U, 986U, 750U};
+  for (const unsigned& seed : seeds) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     const auto work_in = [&](const fs::path& root) {
@@ -595,7 +597,24 @@ TEST_F(Home, PartedCopiesKeepTheLinksOfEqualFiles) {
     for (const auto& [name, all] : copies) {
       fs::remove_all(copy_);
       fs::rename(top_ / name, copy_);
-      const Result<Plan> made = merge_into(home_, all, given_, supply());
+      Supply failing = supply();
+      int plans = 0;
+      bool is_away = false;
+      std::mt19937 chance(seed);
+      const auto move_trees = [&](const fs::path& from, const fs::path& to) {
+        for (int tree = 0; tree < 25; ++tree)
+          fs::rename(from / std::to_string(tree), to / std::to_string(tree));
+      };
+      fs::create_directory(top_ / "away");
+      if (&seed == &seeds.back())
+        failing.at_point = [&](std::string_view point) {
+          plans += point == "home.staged";
+          if (std::exchange(is_away, false)) move_trees(top_ / "away", copy_);
+          is_away = plans == 1 && chance() % 5 == 0;
+          if (is_away) move_trees(copy_, top_ / "away");
+        };
+      const Result<Plan> made = merge_into(home_, all, given_, failing);
+      if (is_away) move_trees(top_ / "away", copy_);
       ASSERT_TRUE(made) << made.error().message;
       given_.earlier = made->history;
     }
