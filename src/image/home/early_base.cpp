@@ -73,9 +73,6 @@ std::set<std::uint64_t> find_split_inodes(const local::EarlyList& list, const Ve
   std::set<std::uint64_t> split;
   for (const EarlyCopy& copy : list.copies) {
     const FileState* after = find(versions.after, copy.path);
-    if (after != nullptr && getenv("FERRY_TRY_EARLY_SPLIT") && S_ISREG(after->mode) &&
-        versions.details.at(copy.path).links > 1)
-      split.insert(after->inode);
     if (after != nullptr && !copied.insert(after->inode).second) split.insert(after->inode);
   }
   return split;

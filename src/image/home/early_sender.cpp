@@ -174,8 +174,7 @@ std::optional<OfferedFile> EarlySender::describe(const std::string& path, const 
   }
   if (S_ISDIR(status->mode)) return file;
   // The node's own file must get a new name by a link, since others may have it open.
-  if (!S_ISREG(status->mode) || (status->links > 1 && original && !getenv("FERRY_TRY_EARLY_LINKS")))
-    return {};
+  if (!S_ISREG(status->mode) || (status->links > 1 && original)) return {};
   Fd opened = open_file(path_to(place.get()), O_RDONLY | O_NONBLOCK | O_NOATIME).value_or(Fd());
   if (!opened) return {};
   // Reserved space looks like a hole, and the return would not give it to an equal copy.

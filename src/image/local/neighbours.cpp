@@ -155,8 +155,7 @@ std::vector<std::string> find_busy_neighbours(const Roots& roots, const Scope& s
       if (S_ISDIR(status.mode) && status.times.born < scope.started &&
           !overlaps_any(path, roots.work_directories) && !overlaps_any(path, roots.staying) &&
           std::ranges::none_of(scope.known_paths, is_in_it) && !has_changed_in(path, report) &&
-          (getenv("FERRY_TRY_QUIET") ||
-           is_in_use_since(path, read.contains(path) ? Duration::max() : scope.started, mounts)))
+          is_in_use_since(path, read.contains(path) ? Duration::max() : scope.started, mounts))
         busy.push_back(path);
     }
   }
