@@ -80,8 +80,20 @@ A second reader (a model) found four ways in which other files were renamed. Eac
 | Those of a login session | Nothing looked for one. wtmp shows those with a terminal; `scp` remains unseen |
 | Those of the job just before or after | The stay was rounded outwards to whole seconds. Its end is now in milliseconds, and a job that has ended in its first second counts as beside it. This was found by reading, and has no test |
 
-One find is open. A file from before the stay travels with the script, but is not set aside, so it is back if the script has removed it. Excluding every node with such a file would exclude most nodes.
-A fix that is left to try is to ask the role's present machine which of those files it still has.
+### Older files
+
+A file from before the stay travels with the script, but was not set aside. So it was back if the script had removed it. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Exclude every node with such a file | That is most nodes |
+| Set them all aside, and let the script bring back what it has | The user's home directory could be hidden for days, and for good if the drain is called off |
+| Ask the role's present machine which it still has | A running job may remove one just after the answer, and its files may be in a store |
+| **List them when the node comes, and compare them with the job's store just before that is delivered** | Chosen. The store is final then, and the list is on the node's disk, so no message changes |
+
+The first plan was to compare from the launcher. But an agent delivers to a successor without being asked.
+Only a node that returns to the same role gets a list. For another role it is like any borrowed machine, whose own files the script sees too; to hide them would take away what no run has removed.
+A file that `scp` has made during the stay has the owner and the times of one that the script has made, and only root can read the log of such logins. It is moved and not removed, and it has travelled with the script.
 
 ## A request that outlasts its script
 

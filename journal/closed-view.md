@@ -60,4 +60,5 @@ The trial store for a bare mount point is made in the first of 4,096 directories
 
 - The kernel gives a mount that propagates its own flags, and has no way to hold it back. So a new disk is writable until that thread has run.
 - A bare mount point in which no trial store can be made looks like the server's own directory, and stays open. That move needs `--accept mounts`.
-- In both, the note on the mount names the first file that a rank has written, with status 125. If that file is gone, the user's new files in its directory are named. It misses a static program, and a later file in another directory.
+- In both, a note tells that a rank has written on the mount. At the rank's end ferry searches that mount for the user's new files, and names them with status 125 (`returns/later-result-under-first-nodes-mount`). After a static program it searches every such mount that is still open, which has no test.
+  A note for each directory would also reach behind one that cannot be listed. It was not built, since the library cannot tell these mounts from a store, and a rank whose 131,072 notes are used up can never move.

@@ -57,11 +57,18 @@ A file that waits for the end of the job holds nothing back either, since one su
 
 ## Holes and several names
 
-Such files first waited for the return, so a script saved an old checkpoint if that was sparse, or was linked to `restart`. Each block now has its offset. A file with reserved space still waits, since the return would not give that to an equal copy.
+Such files first waited for the return, so a script saved an old checkpoint if that was sparse, or was linked to `restart`. Each block now has its offset. The offer also lists a file's reserved space, since the return would not give that to an equal copy (`home/script-saves-reserved-checkpoint`).
 
 Merely to send each name lost the link: the return found two equal copies, and took no step. It now links the copies of one file. A script's write to one of them has missed the others, so that is a conflict.
 A file that had left with the group still waits if it has several names, since the node's own inode must get them.
 Seeds 0, 12, 24, 36, 48 and 60 of `returns/generated` with `AWAITS_COPIES=1` then lost no version, and left no wrong tree.
+
+Two forms of sending such an old file were tried, in commit 4122357e with its cases `home/trial-early-links*`. Commit 7a6c154e removes them. Each gave the script the new version of a file that the rank had linked and rewritten, and each case ran once.
+
+| Form | Cost, with status 0 |
+|---|---|
+| Send each changed name | After a mere `ln restart backup`, the two came home as separate files |
+| Also have the return link every copy of a file with several names | The return replaced the node's own log. A line that the script then wrote through its open descriptor was lost |
 
 ## The room of a removed file
 

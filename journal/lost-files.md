@@ -17,8 +17,8 @@ Not all did. What is open is among the [known issues](../docs/known-issues.md).
 | Open | No part has ended | 0 |
 | All | | 100 |
 
-A file that is only named does not come home. [The remedies](remedies-for-file-limits.md) that a second reader had named for the limits have been tried, except the one for F73. Another second reader then found parts of F25, F65, F73, F88 and F100 for which no attempt has failed, so those count as open.
-The fixes also brought new bugs. One is open: [a removal whose time is not known gives a false 125](ties.md#a-removal-and-a-write-of-the-same-contents-at-home). Another, that a job of root's read [a neighbouring directory of the spare's](roots-of-root.md#a-service-beside-the-job), is fixed except for one that looks like a service's. That fix lets [a large spool bar a drain](roots-of-root.md#a-service-beside-the-job).
+A file that is only named does not come home. [The remedies](remedies-for-file-limits.md) that a second reader had named for the limits have been tried, except the one for F73. Another second reader then found parts of F25, F65, F73, F88 and F100 for which no attempt had failed. All but that of F73 have since been fixed or tried.
+The fixes also brought new bugs. One is open: [a removal whose time is not known gives a false 125](ties.md#a-removal-and-a-write-of-the-same-contents-at-home). Another, that a job of root's read [a neighbouring directory of the spare's](roots-of-root.md#a-service-beside-the-job), is fixed, and named with status 125 for a large one that looks like a service's.
 
 ## The rows
 
@@ -50,7 +50,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F22 | A job of root's left behind another user's file that it had rewritten | **Refused.** | `returns/root-rewrites-strangers-file` | [roots-of-root](roots-of-root.md) | |
 | F23 | Files behind a directory that cannot be listed stayed behind | **Partly, the rest a limit.** Fixed if a rank has opened them through the C library, or a variable or argument names them | `returns/directory-behind-unlistable-one`, `returns/input-behind-unlistable-directory`, `returns/input-read-behind-unlistable-directory` | [directory-behind-unlistable-one](bugs/directory-behind-unlistable-one.md) | Yes, by reading. The kernel gives a user neither a listing nor a watch |
 | F24 | Root's result stayed in silence on a disk that only the spare has | **Fixed by naming it.** It comes home only from a directory above the working directory. Elsewhere it is named, with status 125 | `returns/roots-result-on-unrelated-disk-of-spare`, `returns/roots-result-on-disk-of-second-spare` | [roots-of-root](roots-of-root.md) | |
-| F25 | A result stayed in silence in a spare's bare mount point | **Partly open.** Root's stays and is named, with status 125, and a user's write fails. Where no trial store can be made, only a rank's first file is named, or its neighbours if it is gone | `returns/roots-result-under-first-nodes-mount`, `returns/users-result-under-first-nodes-mount`, `returns/users-result-deep-under-first-nodes-mount`, `returns/renamed-result-under-first-nodes-mount` | [closed-view](closed-view.md), [remedies](remedies-for-file-limits.md) | The moment of a new mount: yes, since private mounts failed an ordinary job. The unnamed files: no. A note for each file worked and cost only memory, and a note for each directory was not tried |
+| F25 | A result stayed in silence in a spare's bare mount point | **Partly, the rest a limit.** Root's stays and is named, with status 125, and a user's write fails. Where no trial store can be made, the user's new files on that mount are named. Those behind a directory that cannot be listed, and a static program's in the moment of a new mount, are a limit | `returns/roots-result-under-first-nodes-mount`, `returns/users-result-under-first-nodes-mount`, `returns/users-result-deep-under-first-nodes-mount`, `returns/renamed-result-under-first-nodes-mount`, `returns/later-result-under-first-nodes-mount` | [closed-view](closed-view.md), [remedies](remedies-for-file-limits.md) | The moment of a new mount: yes, since private mounts failed an ordinary job. The directory that cannot be listed: not yet |
 | F26 | Root's `drain --here` missed other users' stores from before a boot, or of 0.2.0 | **Fixed.** The part about 0.2.0 has no test | `returns/drain-here-after-a-boot` | [drain-here-beside-waiting-store](bugs/drain-here-beside-waiting-store.md) | |
 | F27 | `ferry recover` kept no copy for a node that was about to be reclaimed | **Fixed.** | `returns/recover-to-reclaimed-node` | [only-copy-sent-to-doomed-node](bugs/only-copy-sent-to-doomed-node.md) | |
 | F28 | A drain missed a disk that was mounted during the job and then made read-only | **Fixed.** | `returns/late-disk-made-read-only` | [drain-of-read-only-disk](bugs/drain-of-read-only-disk.md) | |
@@ -90,7 +90,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F62 | A query at home of a moved rank's SQLite database gives 125 | **Limit.** Both versions stay | `home/database-read-at-home` | [ties](ties.md) | Yes |
 | F63 | `tar` fails on a store within a root | **Partly, the rest a limit.** Fixed if `/var/tmp` is on the root's disk. Two attempts for other roots were removed | `returns/tar-beside-returned-group`, `home/store-seen-by-script` | [stores-outside-roots](stores-outside-roots.md) | Yes. The second attempt works where `/var/tmp` is as large, so there it is a choice |
 | F64 | A moved rank read the old version of another user's replaced file | **Partly, the rest a limit.** It sees replaced, added and removed names after a moment. New names that the user may write are a limit | `returns/replaced-input-reaches-moved-rank`, `returns/staged-input-renewed-on-spare`, `returns/others-names-come-and-go` | [spares-entries-are-pinned](bugs/spares-entries-are-pinned.md), [remedies](remedies-for-file-limits.md) | Yes, by reading. The attempt to show a writable new name lost a result |
-| F65 | A link to a root went unnoticed if the spare lacked it | **Partly open.** Refused for links that the search meets, that the job names, or through which a rank has opened a file or changed its directory, by an absolute path or one with `../` | `returns/deep-link-differs-on-spare`, `returns/colleagues-link-differs-on-spare`, `returns/deep-link-differs-in-roots-job`, `returns/link-entered-by-chdir`, `returns/link-on-relative-path` | [deeper-link-differs-on-spare](bugs/deeper-link-differs-on-spare.md), [remedies](remedies-for-file-limits.md) | A first use after the move: yes. Paths that lead down from the working directory: no, since nothing was tried |
+| F65 | A link to a root went unnoticed if the spare lacked it | **Partly, the rest a limit.** Refused for links that the search meets, that the job names, or through which a rank has opened a file or changed its directory. A first use after the move is a limit | `returns/deep-link-differs-on-spare`, `returns/colleagues-link-differs-on-spare`, `returns/deep-link-differs-in-roots-job`, `returns/link-entered-by-chdir`, `returns/link-on-relative-path`, `returns/link-below-working-directory` | [deeper-link-differs-on-spare](bugs/deeper-link-differs-on-spare.md), [remedies](remedies-for-file-limits.md) | Yes |
 | F66 | A stop file does not reach a group beside unmoved ranks | **Limit.** | `late/stop-file-beside-unmoved-rank`, `late/stop-file-beside-static-program` | [ties](ties.md) | Yes |
 | F67 | A stop file with contents stays on the spare | **Limit.** | None | [ties](ties.md) | Yes |
 | F68 | A moved rank misses an outsider's stores to a mapped file that the rank had closed | **Partly, the rest a limit.** Refused (`local-sharing`) in the job's own directories. Elsewhere it is a limit | `home/closed-file-mapped-at-home` | [closed-file-mapped-at-home](bugs/closed-file-mapped-at-home.md) | Yes. For a mapping that exists already it is a choice |
@@ -104,7 +104,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F76 | An ordinary user's static programs miss the user's other groups | **Partly, the rest a limit.** Fixed for static Go programs without cgo. For a program with a C library an attempt failed | `process/static-go-program`, `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes, but for a second Go program under the first's filter |
 | F77 | Code that passes no wrapper sees other inode numbers after a move | **Partly, the rest a limit.** Fixed for `syscall()`, and refused (`file-attributes`) for a running static or Go program. Hand-written calls and a later static program are a limit | `limits/ids-by-raw-call`, `limits/ids-of-running-static-program`, `limits/ids-of-later-static-program` | [call-filter](call-filter.md) | Yes |
 | F78 | An outsider gets a moving `flock` for writing | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
-| F79 | With parted ranks, a hard link comes home as a copy | **Partly open.** Two forms are fixed. The listed random case stays open. Its cause is not known, and it has not come again in 31 runs and 42,000 generated trees | `merge/link-made-between-moves`, `merge/link-broken-between-moves`, `merge/parted-ranks-link-at-random` (failed once) | [parted-copies](parted-copies.md) | |
+| F79 | With parted ranks, a hard link comes home as a copy | **Partly open.** Three forms are fixed. The third, a return's second plan, has the symptom of the listed random case, which has not come again in 31 runs. Nothing proves that it was the cause | `merge/link-made-between-moves`, `merge/link-broken-between-moves`, `merge/parted-ranks-link-at-random` (failed once), `Home.PartedCopiesKeepTheLinksOfEqualFiles` | [parted-copies](parted-copies.md) |  |
 | F80 | An outside reader of a moving lock hung the job | **Fixed by naming it.** At a deadline the job stops with 125, and names the file | `test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline` | [lock-gap](lock-gap.md) | |
 | F81 | A disk that the spare mounted late hid the store | **Partly, the rest a limit.** Fixed for a disk that the first node or the spare's fstab has. Otherwise the job still ends with 125, since an attempt lost a killed job's files | `returns/spares-disk-is-mounted-late`, `returns/empty-root-under-late-mount`, `returns/late-mount-on-littered-directory`, `returns/late-mount-known-only-to-fstab` | [spares-disk-is-mounted-late](bugs/spares-disk-is-mounted-late.md), [remedies](remedies-for-file-limits.md) | Yes, by reading. The attempt turned a status of 125 into a lost result |
 | F82 | A moved rank cannot replace another user's entry in a directory that is not sticky | **Partly, the rest a limit.** Fixed for a file that a variable or an argument names. For others an attempt barred an ordinary drain | `returns/colleagues-restart-replaced-on-shared-disk` | [staged-file-on-shared-disk](bugs/staged-file-on-shared-disk.md), [remedies](remedies-for-file-limits.md) | Yes, by reading. To carry only small files was not tried, and would leave the limit for large ones |
@@ -113,7 +113,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F85 | After a roll, outdated files fill a disk | **Partly, the rest a limit.** Refused (`mounts`) if the largest output could not be replaced there. Later files cannot be foreseen. On the group's own first node, an attempt barred a healthy job's way back | `sites/roll-fills-the-disk` | [outdated-files-fill-disk](bugs/outdated-files-fill-disk.md), [remedies](remedies-for-file-limits.md) | Yes, by reading. The two jobs look the same at the move |
 | F86 | A program that is built after a move cannot run on a `noexec` spare | **Partly, the rest a limit.** Refused (`mounts`) for a root that the job has used. Fixed for an unused one if the spare has another disk as large. A smaller disk failed an ordinary job | `sites/program-built-for-noexec-spare`, `returns/program-built-in-unused-root`, `returns/program-built-in-largest-noexec-root` (still fails) | [spare-is-mounted-noexec](bugs/spare-is-mounted-noexec.md), [remedies](remedies-for-file-limits.md) | Yes, by reading. The two jobs look the same at the move, and each choice fails one of them |
 | F87 | If a cleaner took only a decoy, the job ended with 125 and `ferry recover` refused | **Partly, the rest a limit.** `ferry recover` delivers the files, and exits 1. The 125 is a limit | `late/cleaner-takes-only-a-decoy`, `late/decoy-bars-recover`, `late/decoy-of-removed-file-ends-job` | [ties](ties.md) | Yes |
-| F88 | Files that fit only as XFS clones did not come home | **Partly open.** Fixed for equal files and changed clones. A file that does not fit whole for a moment, or has several names, stays in the store with status 125 | `sites/clones-do-not-fit-at-home`, `sites/changed-clones-come-home` | [clones-do-not-fit-at-home](bugs/clones-do-not-fit-at-home.md), [remedies](remedies-for-file-limits.md) | No. A file could share its blocks while it arrives, and that was not tried. Clones that were also cut short or extended came home |
+| F88 | Files that fit only as XFS clones did not come home | **Fixed.** | `sites/clones-do-not-fit-at-home`, `sites/changed-clones-come-home`, `sites/linked-clones-come-home`, `sites/large-clone-comes-home` | [clones-do-not-fit-at-home](bugs/clones-do-not-fit-at-home.md), [remedies](remedies-for-file-limits.md) | No limit is left |
 | F89 | Another job rewrites its files on a wiped first node, and the job gets a false 125 | **Limit.** Both versions stay | `returns/other-job-rewrites-on-wiped-disk` | [ties](ties.md) | Yes |
 | F90 | Another program rewrites its file in the job's directory after a reboot, and the job gets a false 125 | **Limit.** Both versions stay | `returns/bystanders-file-in-jobs-directory` | [ties](ties.md) | Yes |
 | F91 | An ordinary user's rank sees root's files as nobody's | **Fixed.** Code that passes no wrapper is under F76 | `apps/ssh-refuses-sites-settings`, `apps/winbind-distrusts-its-socket`, `apps/owners-of-files` | [roots-files-shown-as-nobodys](bugs/roots-files-shown-as-nobodys.md) | |
@@ -125,4 +125,4 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F97 | An outsider first opens a rank's file on a server after the move | **Limit.** It was one before | `test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client` | [file-servers](file-servers.md) | Only [earlier](limits-checked.md), with a remedy that nobody has tried |
 | F98 | A process outside the job gets a lock that is changing hosts | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
 | F99 | A first node that returns after the job shows outdated files to other programs | **Limit.** It was one before | None | [silent-first-node](silent-first-node.md) | Yes. Nothing of ferry's runs on a node that has just booted |
-| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Partly open.** Finished files reach the first node within seconds. That delay and a node that nothing reaches are a limit. Open for some files that wait for the return | `home/script-saves-checkpoint`, `home/script-follows-log`, `home/script-saves-sparse-checkpoint`, `home/script-saves-linked-checkpoint` | [early-copies](early-copies.md), [remedies](remedies-for-file-limits.md) | The delay and a node that nothing reaches: yes. An old file with several names, or one with reserved space: no, since nothing was tried. A file with holes waits if its whole size finds no room |
+| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Partly, the rest a limit.** Finished files reach the first node within seconds. That delay, a node that nothing reaches, and [some files that wait for the return](../docs/reference/early-copies.md#what-waits-for-the-end-of-the-job) are a limit. For an old file with several names two attempts failed | `home/script-saves-checkpoint`, `home/script-follows-log`, `home/script-saves-sparse-checkpoint`, `home/script-saves-linked-checkpoint`, `home/script-saves-reserved-checkpoint` | [early-copies](early-copies.md), [remedies](remedies-for-file-limits.md) | The delay and a node that nothing reaches: yes. The two attempts: not yet |

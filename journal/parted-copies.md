@@ -43,3 +43,6 @@ The order in which the two copies come home was a second wrong guess. A firewall
 A third search failed too. A build of 702edff1, the commit that recorded the case, passed it 20 times of 20, and release 0.3.0 once. On c639e860 it passed six times with a clock that ticks at random between writes, and with four seeds that make more links.
 `Home.PartedCopiesKeepTheLinksOfEqualFiles` does the same without a job, with only two texts and two times. It lost no link in 42,000 trees.
 It did show that about one tree in 5,000 has a step that fails, so that the return plans again. A second plan cannot tell a file that lacks only its link from one that is done, which makes that the best guess at the cause. The four such trees that were found came home right.
+
+That guess was then tested by making a fifth of the first plan's steps fail, in 104 runs of 25 trees. Seed 750 lost a link, with the right contents and no error. The second plan now links anew every file to which the first was to give one of several names, and the same runs lose none. The test keeps that seed with its failures.
+With and without the fix, seed 66 kept both versions of one file as a conflict. A return that is killed and repeated does not know its first plan, so it may still miss such a link.

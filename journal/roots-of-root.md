@@ -52,7 +52,25 @@ A directory with a socket still stays. So does one of over 64 MiB with a changed
 The cost is the room and time for a service's directory that has neither sign. Large input beside a log that the script keeps open in the same directory is still taken for a service's.
 
 A second reader (a model) ran a spool of 100 MiB and 2,000 files that changed all the time. It travelled, and the return left it alone (`returns/busy-spool-beside-roots-job`). On a spare with room for 50 MiB the drain was refused (`returns/large-spool-beside-roots-job`). Release 0.3.0 moved that job.
-That was left open. To take any change during the move for a sign of a service would give the spare's old input to a job whose script appends to a log beside it, with no error.
+To take any change during the move for a sign of a service would give the spare's old input to a job whose script appends to a log beside it, with no error.
+
+## Right or loud
+
+A directory that stayed was still a wrong answer: a moved rank read the spare's file with status 0, and one stray socket in its input was enough (`returns/input-with-socket-beside-roots-job`).
+
+| Change | Gain by itself |
+|---|---|
+| A small directory with a socket travels, and the ranks see the destination's sockets in it | That job is right. To name its read instead would have failed every client that reads a service's settings before it connects |
+| The library notes the first thing that root's moved process opens on each mount. A directory that has stayed is a mount, so its use is named, with status 125 | `returns/moved-root-reads-spares-service`. The notes of neighbours would not do, since they miss a rank that has changed into the directory |
+| A directory stays if it needs over half of the spare's free room | The large spool no longer bars the drain. That became safe only once a use was named |
+
+A rank that is back on its first node sees the right directory, so its notes from then on do not count. If it moves away once more, they do, and the job gets a needless 125.
+A static program and a mere `stat` leave no note. A mark of fanotify on that mount in each rank would see the first, and was not tried.
+
+## A quiet service
+
+Commit 4122357e let the return leave out every untouched neighbour that the spare has too, and 7a6c154e removes that. In `returns/trial-quiet-neighbour` the first node went for good.
+Without the trial the spare got the job's input and the service's file. With it the spare got neither, so the only copy of the input was lost, with status 0. The two directories leave the same traces.
 
 ## Wrong guesses
 

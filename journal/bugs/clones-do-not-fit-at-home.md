@@ -14,4 +14,4 @@
 
 **Changed clones.** The other large files come in batches that fill half of the free room. Each then shares, by `FIDEDUPERANGE`, every block of 256 KiB that an earlier file or one that had left has at the same offset (`sites/changed-clones-come-home`). The kernel compares the bytes, so a wrong digest costs only room. That ran on XFS only.
 
-**Limit.** A file must fit whole for a moment, and one with several names shares nothing.
+**Large and linked clones.** Each block is also shared as soon as it has been written, so a file need not fit whole (`sites/large-clone-comes-home`: 130 MiB beside its original on 250 MB). The names of one file come in one batch (`sites/linked-clones-come-home`). Both cases ended with 125 before.
