@@ -96,10 +96,11 @@ Result<> add_users_new_files(const std::string& directory, const Mounts& mounts,
 }
 
 // The highest directory above `path` that can be searched down to it, up to the rank's mount.
+// If that mount has gone, the system's disk is not searched in its place.
 std::string top_of_search(std::string path, const Mounts& seen) {
   const Mount* const mount = mount_at(path, seen);
-  while (mount != nullptr && path != mount->point &&
-         (access(directory_of(path).c_str(), R_OK) == 0 || errno == ENOENT))
+  if (mount == nullptr || mount->point == "/") return directory_of(path);
+  while (path != mount->point && (access(directory_of(path).c_str(), R_OK) == 0 || errno == ENOENT))
     path = directory_of(path);
   return path;
 }
@@ -143,7 +144,8 @@ Result<std::set<std::string>> written_in_closed_view(int pid, const LeftHost& le
   // Only the first file on each mount has a note, and that may have been a draft.
   std::set<std::string> tops;
   for (const std::string& path : paths) {
-    if (closer.must_close(path)) tops.insert(top_of_search(path, seen));
+    if (closer.must_close(path) && std::ranges::count(left.others_files, path) == 0)
+      tops.insert(top_of_search(path, seen));
   }
   if (read_link(seen_by(pid, raw_lister_path))) {
     paths.insert(left.others_files.begin(), left.others_files.end());
