@@ -57,10 +57,12 @@ Result<> set_superseded_files_aside(const StoredRoot& stored) {
   if (!text) return {};
   const auto older = FERRY_TRY(decode<OlderFiles>(as_bytes(*text)));
   const std::string aside = aside_directory(record.root, record.job);
+  std::vector<std::string> left_out = record.left_out;
+  std::erase(left_out, record.root);
   for (const std::string& path : older.paths) {
     const std::string real = joined(record.root, path);
     const std::optional<Status> own = status_at(AT_FDCWD, real);
-    if (!own || is_within_any(real, record.left_out) || is_in_copy(stored, path, *own)) continue;
+    if (!own || is_within_any(real, left_out) || is_in_copy(stored, path, *own)) continue;
     if (S_ISDIR(own->mode)) {
       rmdir(real.c_str());  // unless it has other files
     } else if (own->times.modified <= older.left) {
