@@ -16,10 +16,11 @@ from .ranks import Ranks
 from .refusals import Refusals
 from .site import Site
 from .trials import Trials
+from .waves import Waves
 
 
 class Checker(
     Outcome, Ranks, Commands, Answers, Endgames, Refusals, Nodes, Homes, Emergencies, Launchers, Site, Trials, Clauses,
-    Maintenance, FullNodes, Dying,
+    Maintenance, Waves, FullNodes, Dying,
 ):
     """Runs every method whose name begins with check_, and then `conclude`."""

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from .base import Checks, attempts, is_spread, named_nodes, option
+from .base import Checks, attempts, is_spread, is_way_back, named_nodes, option
 
 NUMBER = (int, float)
 NODE = {"name": str, "state": str, "pid": int, "ranks": list}
@@ -91,14 +91,14 @@ class Answers(Checks):
 
     def check_untold_moves(self):
         told = {(move["rank"], move["epoch"]) for order in self.orders for move in commits_of(order)}
-        unasked = {event["node"] for event in self.record.of("sigterm", "rot")}
+        unasked = {event["node"] for event in self.record.of("sigterm", "rot", "eviction")}
         unasked.update(node for event in self.record.of("sick", "fault") for node in event.get("nodes", []))
         spreads = self.lawful_spreads()
         for history in self.record.commands("history")[-1:]:
             for move in commits_of(history):
                 holds = (move["rank"], move["epoch"]) in {*told, *spreads} or move["from"] in unasked
                 holds = holds or any(self.may_have_made(order, move) for order in self.orders)
-                holds = holds or self.is_reunion(move) or self.is_of_a_roll(move)
+                holds = holds or self.is_reunion(move) or self.is_of_a_roll(move) or is_way_back(move)
                 self.hold(23, holds, f"no command told of {move}")
 
     def is_of_a_roll(self, move: dict) -> bool:

@@ -7,6 +7,8 @@ from datetime import datetime
 NEVER = float("inf")
 # These promise a speed or a count that depends on one, which the short form cannot ask of a busy machine.
 OF_SPEED = {8, 9, 19, 89, 128}
+_FIRST_WAVE = re.compile(r": wave 1, ranks (\d+)")
+_WHOLE = re.compile(r"ranks (\d+)\S*: the group is whole")
 
 
 def option(command, name):
@@ -32,6 +34,10 @@ def is_spread(move):
     return "spreading out" in move.get("cause", "")
 
 
+def is_way_back(move):
+    return "could not follow" in move.get("cause", "")
+
+
 def first_difference(got, wanted, whole):
     """A text, or None if the lists are equal; without `whole`, if one begins with the other."""
     if got[: len(wanted)] == wanted[: len(got)] and (not whole or len(got) == len(wanted)):
@@ -55,7 +61,9 @@ class Checks:
         self.status = (
             self.launcher.get("status") if self.launcher.get("end", NEVER) < record.time_of("teardown") else None
         )
-        self.all_words = " / ".join(line for line in record.printed[-1]["stderr"] if not line.startswith("@"))
+        said = [line for line in record.printed[-1]["stderr"] if not line.startswith("@")]
+        self.all_words = " / ".join(said)
+        self.errors = " / ".join(line[:600] for line in said if "so both are kept" not in line)
         self.last_words = self.all_words[-600:]
         # The ranks have all ended well, and the status is 125 only since their files could not go home.
         self.deferred = self.status == 125 and bool(record.of("deferred")) and all(facts["Z"] for facts in record.facts)
@@ -76,6 +84,7 @@ class Checks:
             if move.get("outcome") == "committed":
                 self.commits[move["rank"]].setdefault(move["epoch"], []).append(move)
         self.stays = [self._stays(beats) for beats in record.beats]
+        self.partings = self._partings()
         for name in dir(self):
             if name.startswith("check_"):
                 getattr(self, name)()
@@ -105,6 +114,17 @@ class Checks:
         return sorted(
             {event["id"]: event for event in events if "id" in event}.values(), key=lambda event: event["time"]
         )
+
+    def _partings(self):
+        """From each first wave until its group is whole again, as the agents have logged that."""
+        lines = [line for lines in self.record.logs.values() for line in lines]
+        starts = [(logged_at(line), int(match[1])) for line in lines if (match := _FIRST_WAVE.search(line))]
+        ends = [(logged_at(line), int(match[1])) for line in lines if (match := _WHOLE.search(line))]
+        homes = self.plan["homes"]
+        return [
+            (start, min((end for end, other in ends if end > start and homes[other] == homes[rank]), default=NEVER))
+            for start, rank in starts
+        ]
 
     @staticmethod
     def _stays(beats):

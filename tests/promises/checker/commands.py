@@ -21,7 +21,7 @@ MOVE_FIELDS = {
     "predicted_bytes",
     "twin_failure",
 }
-METHODS = ["stop-and-copy", "pre-copy", "replay"]
+METHODS = ["stop-and-copy", "pre-copy", "replay", "waves"]
 
 
 class Commands(Checks):

@@ -27,7 +27,8 @@ class Homes(Checks):
             return
         for rank, home in enumerate(self.plan["homes"]):
             first = self.plan["homes"].index(home)
-            for epoch, (move, *_) in self.commits[rank].items():
+            # A way back after a wave gives only some of the group's ranks new epochs.
+            for epoch, (move, *_) in [] if self.partings else self.commits[rank].items():
                 for other, *_ in [self.commits[first][epoch]] if epoch in self.commits[first] else []:
                     self.hold(101, other["to"] == move["to"], f"ranks {first} and {rank} parted in epoch {epoch}")
             for status in self.record.commands("status")[-1:] if not self.plan["ragged"] else []:

@@ -20,6 +20,8 @@ class Maintenance(Checks):
             other = rank + 1 if homes[rank + 1 : rank + 2] == [homes[rank]] else homes.index(homes[rank])
             beats, apart = self.sure_beats(other), []
             for time, node in self.sure_beats(rank):
+                if any(start < time < end for start, end in self.partings):
+                    continue
                 at = bisect.bisect(beats, (time, node))
                 around = beats[max(at - 1, 0) : at + 1]
                 if len(around) == 2 and around[1][0] - around[0][0] < BRIEF and node not in (n for _, n in around):

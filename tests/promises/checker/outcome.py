@@ -7,7 +7,7 @@ from .base import NEVER, Checks, logged_at
 
 class Outcome(Checks):
     def check_outcome(self):
-        record, words = self.record, self.all_words[-3000:]
+        record, words = self.record, self.errors[-3000:]
         for event in record.of("stuck"):
             self.hold(
                 44 if "command" in event["what"] else 6, False, f"stuck: {event['what']} {self.at(event['time'])}"

@@ -55,7 +55,7 @@ class Refusals(Checks):
             or self.plan["memory_limit"]
             and "memory" in move["reason"]
             or any(
-                event["what"] in ("hang", "name server")
+                event["what"] in ("hang", "name server", "driver")
                 and event["time"] < order["end"]
                 and order["time"] < event["end"]
                 for event in self.record.of("fault")

@@ -109,12 +109,14 @@ long incarnation(void) {
 void* beat(void* unused) {
   int file = open(path("%s/beat.%d", options.records, rank),
                   O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+  // The gate of a drain in waves holds a path below /run, but none below /sys.
+  const char* sign = with("diary") ? "/sys/devices/virtual/net/sign/master" : "/run/node";
   for (long number = 0;; number++) {
     char node[32] = "-", host[128] = "", line[256];
     long time = nanoseconds(CLOCK_REALTIME);  // first: the rank is on `node` at this time or later
-    syscall(SYS_readlink, "/run/node", node, sizeof node - 1);
+    syscall(SYS_readlink, sign, node, sizeof node - 1);
     gethostname(host, sizeof host - 1);
-    int length = sprintf(line, "%ld %ld %s %ld %d %s %ld\n", number, time, node,
+    int length = sprintf(line, "%ld %ld %s %ld %d %s %ld\n", number, time, basename(node),
                          nanoseconds(CLOCK_MONOTONIC), getpid(), host, step);
     if (write(file, line, length) != length) note("X a heartbeat was not written\n");
     usleep(10000);

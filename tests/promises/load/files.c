@@ -38,7 +38,7 @@ static void write_file(const char* name, int flags, size_t length, int sync) {
   free(data);
 }
 
-static void sync_directory(const char* name) {
+void sync_directory(const char* name) {
   int directory = SYS(open(name, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   SYS(fsync(directory));
   close(directory);

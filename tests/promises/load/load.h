@@ -11,6 +11,7 @@
 //   E COUNTER VALUE                   a counter's last value
 //   B NAME STEP HASH                  this version of a file is about to be synced
 //   D STEP                            this step's restart file is synced, renamed and closed
+//   L STEP                            the diary is synced up to this step
 //   I OFFSET LENGTH HASH              a piece of standard input
 //   G COUNT                           the signals that have arrived so far
 //   J NUMBER                          a numbered signal has arrived
@@ -83,6 +84,7 @@ static inline u64 next_word(u64 x) {
 void fill(void* to, size_t length, u64 x);
 u64 hash(const void* from, size_t length);
 u64 hash_of_file(const char* name);
+void sync_directory(const char* name);
 const char* path(const char* format, ...);
 long nanoseconds(clockid_t clock);
 void nap(long microseconds);
@@ -124,7 +126,7 @@ void peak(void), keep_secret(void), note_usage(void);
 void file_traits(void), project(void), job_tmpdir(void), common_log(void);
 void process_state(void), oddity(void), note_launch(void), stay_aloof(void);
 u64 churn_memory(void), hash_memory(void);
-void tend_estate(void);
+void tend_estate(void), keep_diary(void), exchange_halos(void), use_device(void);
 void mind_memory_errors(void);
 void team_collectives(void), use_areas(void), look_for_children(void);
 void write_by_system_calls(u64* state, size_t words);

@@ -129,8 +129,10 @@ class Driver:
             elif self.plan["ssh"]:
                 process = host.spawn("/usr/sbin/sshd", "-Deq", "-f", ROOT / "ssh/server", stderr=log)
             else:
+                cpus = sorted(os.sched_getaffinity(0))[: self.plan["cpus"]]
+                pinning = ["taskset", "-c", ",".join(map(str, cpus))] * bool(self.plan["cpus"])
                 process = host.spawn(
-                    FERRY, "agent", "--key", ROOT / "key", "--log-dir", ROOT / "logs", stdout=log, stderr=log
+                    *pinning, FERRY, "agent", "--key", ROOT / "key", "--log-dir", ROOT / "logs", stdout=log, stderr=log
                 )
         self.site.limit_memory(name, process.pid)
         self.services[name] = process

@@ -42,6 +42,8 @@ def note_trees(job, when):
         with job.hosts[name].lock:
             if job.hosts[name].init:
                 trees[name] = tree(job.hosts[name].path(job.lab.directory))
+    if job.plan["slurm"] == "ferry sbatch" and when != "staged":  # a node's files go to the machine that relieves it
+        trees = {job.plan["homes"][rank]: trees[name] for rank, name in job.places().items()}
     job.note("trees", when=when, trees=trees)
 
 

@@ -8,6 +8,7 @@ import threading
 import time
 from pathlib import Path
 
+from .gpus import GPU_BOOT_SCRIPT
 from .lab import DISK, ROOT, Host, shell
 
 C_LIBRARY = Path("/usr/lib/x86_64-linux-gnu/libc.so.6")
@@ -70,6 +71,10 @@ class Site:
         if "system_disk_killer" in self.plan["actors"]:
             image = "/run/system-disk"
             lines += [f"mkfs.ext4 -q -d {ROOT}/programs {image} 32M >&2", f"mount -o loop {image} {ROOT}/programs"]
+        if "diary" in self.plan["load"]["with"]:  # for the heartbeats
+            lines += [f"ip link add {host.name} type bridge", f"ip link add sign master {host.name} type veth"]
+        if "device" in self.plan["load"]["with"]:
+            lines.append(GPU_BOOT_SCRIPT)
         if "syslog" in self.plan["actors"]:
             lines.append(f"install -d {DISK}/log; mount --bind {DISK}/log /var/log")
         if "library" in self.plan["load"]["with"] and (host.boots > 1 or host.name not in ["head", *self.plan["homes"]]):

@@ -66,7 +66,8 @@ class Slurm:
         """The command that runs ferry with these words in an allocation of all nodes, and waits for it."""
         nodes = self.plan["nodes"]
         self._await(lambda: self.command("sinfo", "-hNo", "%T").split() == ["idle"] * len(nodes), "slurmd")
-        size = ["--quiet", f"--nodes={len(nodes)}", "--exclusive"]
+        is_split = self.plan["slurm"] == "ferry sbatch"  # its spares stay idle, for it to borrow
+        size = ["--quiet", f"--nodes={self.plan['active'] if is_split else len(nodes)}", "--exclusive"]
         if self.plan["slurm"] == "salloc":
             return ["env", "SALLOC_NO_KILL=set", "salloc", *size, FERRY, *words]
         words = [words[0], "--assume-no-kill", *words[1:]]  # without accounting, ferry does not believe the script
@@ -74,4 +75,5 @@ class Slurm:
         script.write_text(f"#!/bin/sh\n#SBATCH --no-kill\nexec {shlex.join(map(str, [FERRY, *words]))}\n")
         for path in output, errors:
             path.chmod(0o666)
-        return ["sbatch", "--wait", *size, "--open-mode=append", f"--output={output}", f"--error={errors}", script]
+        streams = ["--open-mode=append", f"--output={output}", f"--error={errors}"]
+        return [*[FERRY] * is_split, "sbatch", "--wait", *size, *streams, script]

@@ -8,7 +8,7 @@ import copy
 from .. import Checker
 
 # These fill FORGERIES.
-from . import answers, clauses, full_nodes, launchers, maintenance, moves, refusals, site, trials, whole_nodes
+from . import answers, clauses, full_nodes, launchers, maintenance, moves, refusals, site, trials, waves, whole_nodes
 from .common import FORGERIES
 
 

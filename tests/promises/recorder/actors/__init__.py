@@ -9,6 +9,7 @@ from .emergencies import *
 from .endgames import *
 from .finales import *
 from .hosts import *
+from .lenders import *
 from .maintenance import *
 from .operators import *
 from .outages import *
@@ -16,4 +17,5 @@ from .racers import *
 from .strangers import *
 from .travels import *
 from .trials import *
+from .waves import *
 from .weather import *

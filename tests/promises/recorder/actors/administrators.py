@@ -46,3 +46,20 @@ def preemptor(job, rng):
         time.sleep(rng.choice([1, job.plan["node_timeout"] + 5, 3 * job.plan["node_timeout"] + 5]))
         job.slurm.command("scontrol", "resume", JOB_ID)
         job.await_progress("the job, after Slurm had resumed it")
+
+
+def landlord(job, rng):
+    """Takes a node from a job of `ferry sbatch`, and cuts its power as soon as Slurm calls it free."""
+    name = rng.choice([node for node in job.occupied() if node != job.plan["script_host"]])
+    event = job.note("eviction", node=name)
+    job.slurm.set_state(name, "DRAIN")
+    event["freed"] = job.wait_until(lambda: job.slurm.command("sinfo", "-hn", name, "-o", "%T") == "drained\n", 150, 0.3)
+    event["end"] = time.time()
+    if not event["freed"]:
+        return job.calm.set()
+    switch_off(job, name, "drained")
+    job.slurm.set_state(name, "DOWN")
+    job.hosts[name].boot()
+    job.note("power-on", node=name, empty_disk=True)
+    job.start_service(name)
+    job.slurm.set_state(name, "RESUME")

@@ -74,7 +74,7 @@ def roller(job: Driver, rng: Random) -> None:
         thread.join()
 
 
-def _add_machine(job: Driver, old: str) -> Host:
+def add_machine(job: Driver, old: str) -> Host:
     """The checker knows the successor of n3 by its name, such as n3x40."""
     number = next(n for n in itertools.count(40) if all(host.number != n for host in job.hosts.values()))
     host = Host(job.lab, f"{old.split('x')[0]}x{number}", number)
@@ -97,7 +97,7 @@ def replacer(job: Driver, rng: Random) -> None:
     job.note("power-off", node=old.name, why="drained")
     if fate != "on":
         old.power_off()
-    new = _add_machine(job, old.name)
+    new = add_machine(job, old.name)
     event = job.note("succession", old=old.name, new=new.name, fate=fate)
     words = ["replace", old.name, new.name + f":{PORT}" * job.has_standing_agents]
     if rng.random() < 0.3:

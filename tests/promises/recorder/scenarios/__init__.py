@@ -4,6 +4,7 @@ import random
 
 # These fill SCENARIOS.
 from . import clauses, dying, endurance, full_nodes, launchers, maintenance, moves, site, trials, whole_nodes
+from . import hardware, waves
 from .common import SCENARIOS
 
 MPIS = ["openmpi4", "mpich", "intel", "openmpi5"]
@@ -22,7 +23,7 @@ def make_plan(name, seed, mpis, method=None, short=False):
                 linger=rng.choice([0, 150]), language="c", tmpdir=None, name_servers=False, whole_packets=False,
                 memory_limit=None, peak=0, after_drains=False, slurm=None, script_host=None, seat="head", nudges=0.7,
                 obstacle=None, caching=False, own_cpus=False, ignored=None, subcommand="run", prefix=[], orderly=False,
-                steps=0, short=short, default_timeout=False, epilogue=None,
+                steps=0, short=short, default_timeout=False, epilogue=None, cpus=None,
                 failures=["exit", "abort", "kill", "stop", "SIGINT", "SIGTERM"])
     plan.update(SCENARIOS[name](rng))
     # Ranks that work on their node's own disk share it. The others are declared free to part, in either way.
