@@ -39,6 +39,16 @@ void Moves::open_gate(const DrainTask& task) {
   }
   require(are_here.size() <= 1 || cluster_.may_stop(), "node {} opens the gate of a parted group",
           agent_.self);
+  std::set<NodeId> hosts;  // a node that a rank has come back from may not know that yet
+  for (NodeId node = 0; node < cluster_.scenario.spec.nodes.size(); ++node) {
+    const Agent* const host = cluster_.agent(node);
+    const auto runs_there = [&](Rank rank) {
+      return host->residents.contains(rank) && !agent_.residents.contains(rank) &&
+             !cluster_.process(rank).exited();
+    };
+    if (host != nullptr && std::ranges::any_of(ranks, runs_there)) hosts.insert(node);
+  }
+  require(hosts.size() <= 1 || cluster_.may_stop(), "a gated group ends on several nodes");
   ++stage_.tally["waves: groups reunited"];
 }
 

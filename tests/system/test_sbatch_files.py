@@ -159,6 +159,8 @@ def test_a_node_does_not_come_again_on_which_the_user_has_other_work(ferry, othe
     site.set_state("n3", "RESUME")
     wait_until(lambda: site.state_of("n2") == "drained", "n2 to be free")
     (user.home / "stop").touch()
+    if not forgets:
+        expect_end(site, user, job, "COMPLETED 0:0")
     wait_until(lambda: not site.jobs(), "no allocation to be left")
     left = site.network.hosts["host1"].shell(f"ls -A {site.scratch}")
     assert "result" in left and "store-old" not in left
