@@ -237,3 +237,38 @@ These are the verdicts of an independent tester (a model), who wrote none of the
 `strangers` with seed 910000 broke P100: another user could read `/tmp/scratch.2.0` and its like. The load makes these itself, with mode 644, in `$TMPDIR` or else `/tmp`.
 They were hidden only while ferry gave each rank a private `TMPDIR`, and under `mpirun` anybody can read them. So the check was outdated.
 It now passes over exactly those paths. A copy that can be read anywhere else, as in a store, still breaks the promise.
+
+## With waves, bundles and the manual's chapters
+
+A second reader (a model), who wrote none of these changes, read them between f9f9bd49 and 50f6d604. A row says so if the reader ran anything.
+
+### Lost, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| The simulator's check that a group is not parted | It passes over ranks behind a gate. Its successor asked only that they are all at the source or all away when the gate opens, so a group could end on two other nodes | It also demands one node. A planted bug that lets the remaining ranks choose any node fails that at seed 2509; the older check first saw it at seed 3564. The 12,000 seeds of `make test` pass |
+| `test_a_node_does_not_come_again_on_which_the_user_has_other_work` | When it gained three cases, it stopped asking that the script's job ends as `COMPLETED 0:0` | Three cases ask it again. In the fourth, Slurm forgets the job after 2 s |
+
+### Passed
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's direct moves | None begins for a rank behind a gate | Right: the agent has no such moves. The simulator's orders still meet those ranks, and the real task must refuse them |
+| The random detours | New actions and offered messages, so each seed is another run. The order is now that of the announcements | As strict: MPI matches by that order, the contents are still compared, and each message must land once. The reader ran the old test with its 2,000 seeds on the new code, and it passed |
+| The random collectives | A new kind of call, so each seed is another run | The same checks. The reader ran the old two tests with their seeds on the new code, and they passed |
+| `Waves.AreForecastToWin...` | The bound for a large copy rose from 0.2 to 0.4 | It followed the forecast's constants, which now are measured ones: the value rose from 0.15 to 0.33. Waves are chosen below 0.75, and the three bounds from below are unchanged |
+| `Drain.RisksPeaksOnlyBeforeADeadline...` | The deadline rose from 30 to 90 s | The test was wrong. It ran for 60 s, and a drain whose deadline has passed gives up when all nodes refuse, as in 0.3.0. It is stricter now, since it demands that the risk is taken |
+| Two places in `plant_bugs.py` | They follow their sources | The same bugs. The reader planted both, and the simulator caught them at seeds 93 and 7 |
+| `test_the_readme_leads_to_every_page` | The contents must lead to every page | It covers more pages. The README itself need no longer name each |
+| `test_the_tutorials_commands_succeed` | Replaced by `test_chapters.py` | Its three assertions are in the tests of chapters 1 and 10 |
+| `test_a_changed_file_outside_the_roots_is_refused` | Only a file that cannot be read is refused | The same refusal. A readable one now travels |
+| `test_a_store_through_a_mapping_outside_the_roots_is_refused` | The refusal became a move | Stricter: it checks the contents after the move, and contents, owner and mode at home |
+| `test_a_dry_run_finds_that_the_destination_has_no_home_directory` | Split in two | The same refusal, where the parent directory cannot be listed. The old set-up now moves, and its files are checked |
+| `test_a_machine_with_one_node_warns` | Renamed. The move is refused until `--accept numa-nodes` | Stricter: the old assertions follow the refusal |
+| `test_a_fault_during_mpi_init_that_heals_in_time_costs_only_time` | It strikes only after every node has reported | The test was wrong: it waited for a state that such a node never has, and so never healed the fault. Limits and assertions are the same |
+
+### Weaker
+
+| Test | What it no longer holds |
+|---|---|
+| `state/alarm-goes-to-worker` | An alarm that comes before every worker has run again after a freeze. The old test was right, and ferry has that fault. It is a known issue, but no case in `open-bugs` shows it |

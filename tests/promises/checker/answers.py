@@ -82,10 +82,13 @@ class Answers(Checks):
                 self.hold(65, not gave_up, f"{self.describe(order)} gave up: {move['reason']}")
 
     def check_single_execution(self):
-        """A drain closes its nodes first, so no rank has cause to leave one twice."""
+        """A drain closes its nodes first, so no rank has cause to leave one twice, but for a way back after a wave."""
+        undone = {(m["rank"], m["epoch"] - 1) for m in self.history if is_way_back(m) and m["outcome"] == "committed"}
         for order in self.orders:
             counts = Counter(
-                (move["rank"], order["words"][0] == "drain" and move["from"]) for move in commits_of(order)
+                (move["rank"], order["words"][0] == "drain" and move["from"])
+                for move in commits_of(order)
+                if (move["rank"], move["epoch"]) not in undone
             )
             self.hold(23, max(counts.values(), default=1) == 1, f"{self.describe(order)} moved a rank twice")
 

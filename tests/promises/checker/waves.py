@@ -3,7 +3,7 @@
 import struct
 from collections import Counter
 
-from .base import Checks, attempts
+from .base import Checks, attempts, named_nodes
 
 RESULTS = [1, 2, 3, 5, 6, 12]
 
@@ -55,7 +55,9 @@ class Waves(Checks):
             if "settled" in event and self.complete:
                 self.hold(146, event["settled"], f"the nodes stayed {event['nodes']} {self.at(event['time'])}")
         for order in self.record.commands("drain"):
-            if order.get("borrows") and not self.faults_near(order) and "--timeout" not in order["words"]:
+            moved = {move["rank"] for move in attempts(order) if move["outcome"] == "committed"}
+            is_done = len(moved) == len(named_nodes(order)) * self.plan["per_node"]
+            if order.get("borrows") and (is_done or not self.faults_near(order) and "--timeout" not in order["words"]):
                 self.hold(146, order["status"] == 0, f"{self.describe(order)} failed: {order['errors'][:400]}")
         ends = self.record.of("loan ends")
         for event in ends:

@@ -14,7 +14,8 @@ static void copy(void* to, const void* from) {
 void use_device(void) {
   static char *state, block[block_size];
   if (step == 0) {
-    state = options.steps ? malloc(block_count * block_size) : start_cuda_with(block_count * block_size);
+    state = options.steps ? malloc(block_count * block_size)
+                          : start_cuda_with(block_count * block_size);
     for (int index = 0; index < block_count; index++) {
       fill(block, block_size, mix(rank, index));
       copy(state + index * block_size, block);

@@ -26,7 +26,8 @@ static bool has_errand(void) {
   if (rank == 0 && options.steps)
     asked = !access(path("%s/../errand.%ld", options.records, step), F_OK);
   else if (rank == 0 && !access(path("%s/errand", options.records), F_OK))
-    asked = !rename(path("%s/errand", options.records), path("%s/errand.%ld", options.records, step));
+    asked =
+        !rename(path("%s/errand", options.records), path("%s/errand.%ld", options.records, step));
   MPI(Bcast(&asked, 1, MPI_INT, 0, MPI_COMM_WORLD));
   return asked;
 }
@@ -37,7 +38,8 @@ static void run_errand(void) {
   const long first = rank - rank % options.group;
   for (long mate = first; mate < first + options.group; mate++) {
     value("mate", hash_of_file(path("diary.%ld", mate)));
-    value("mate", mix(hash_of_file(path("index.%ld", mate)), hash_of_file(path("notes.%ld", mate))));
+    value("mate",
+          mix(hash_of_file(path("index.%ld", mate)), hash_of_file(path("notes.%ld", mate))));
   }
   sharing();
   tend_estate();

@@ -30,7 +30,8 @@ void exchange_halos(void) {
     fflush(record);
     for (int peer = 0; peer < ranks; peer++) {
       if (peer == rank) continue;
-      MPI(Isend(out[peer], length_between(rank, peer), MPI_BYTE, peer, 0, comm, &requests[count++]));
+      MPI(Isend(out[peer], length_between(rank, peer), MPI_BYTE, peer, 0, comm,
+                &requests[count++]));
     }
     MPI(Waitall(count, requests, statuses));
     for (int index = 0, length; index < ranks - 1; index++) {
