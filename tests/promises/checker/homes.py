@@ -2,7 +2,7 @@
 
 import re
 
-from .base import NEVER, Checks
+from .base import NEVER, Checks, is_way_back
 
 # The shell's pid, a wrapper's copy of the output, the job's TMPDIR, and what the actors have made.
 UNCOMPARED = re.compile(r"(child|copy)\.\d+|tmp(/|$)|halt|neighbour\.log|filler")
@@ -25,10 +25,10 @@ class Homes(Checks):
         """A rank may be gone again before its first heartbeat on a node, so the commits say where it was."""
         if self.plan["parting"] or self.crashes or not self.complete:
             return
+        has_way_back = any(map(is_way_back, self.history))  # which gives only some of a group's ranks new epochs
         for rank, home in enumerate(self.plan["homes"]):
             first = self.plan["homes"].index(home)
-            # A way back after a wave gives only some of the group's ranks new epochs.
-            for epoch, (move, *_) in [] if self.partings else self.commits[rank].items():
+            for epoch, (move, *_) in [] if has_way_back else self.commits[rank].items():
                 for other, *_ in [self.commits[first][epoch]] if epoch in self.commits[first] else []:
                     self.hold(101, other["to"] == move["to"], f"ranks {first} and {rank} parted in epoch {epoch}")
             for status in self.record.commands("status")[-1:] if not self.plan["ragged"] else []:

@@ -7,7 +7,7 @@ from .common import await_return, between, switch_off, switch_on
 
 
 def _drain(job, rng, name, symptom, *options):
-    method = rng.choice(["stop-and-copy", "pre-copy", "replay"])
+    method = "waves" if job.plan["methods"] == ["waves"] else rng.choice(["stop-and-copy", "pre-copy", "replay"])
     return job.command("drain", name, "--method", method, "--timeout", 120, *options, symptom=symptom)
 
 

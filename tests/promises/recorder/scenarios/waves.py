@@ -74,6 +74,13 @@ def full_waves(rng: Random) -> dict:
 
 
 @scenario
+def dying_waves(rng: Random) -> dict:
+    """A node leaves in waves while its link flaps, or after the disk with its program has died"""
+    actor = rng.choice(["flapper", "flapper", "system_disk_killer"])
+    return _GROUPS | {"racy": False, "nobody": True, "actors": [actor, *some(rng, "errand_boy")]}
+
+
+@scenario
 def halfway(rng: Random) -> dict:
     """Between two waves one node dies, or both do, or the job is stopped. What was synced must come home"""
     return _GROUPS | {
