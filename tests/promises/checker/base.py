@@ -8,6 +8,7 @@ NEVER = float("inf")
 # These promise a speed or a count that depends on one, which the short form cannot ask of a busy machine.
 OF_SPEED = {8, 9, 19, 89, 128}
 _FIRST_WAVE = re.compile(r": wave 1, ranks (\d+)")
+_ENDING = re.compile(r"rank (\d+) to \w+: (committed|aborted|refused)")
 _WHOLE = re.compile(r"ranks (\d+)\S*: the group is whole")
 
 
@@ -116,10 +117,17 @@ class Checks:
         )
 
     def _partings(self):
-        """From each first wave until its group is whole again, as the agents have logged that."""
-        lines = [line for lines in self.record.logs.values() for line in lines]
-        starts = [(logged_at(line), int(match[1])) for line in lines if (match := _FIRST_WAVE.search(line))]
-        ends = [(logged_at(line), int(match[1])) for line in lines if (match := _WHOLE.search(line))]
+        """From each first wave that commits until its group is whole again, on the destination or on the source."""
+        starts, ends = [], [(m["time"], m["rank"]) for m in self.history if is_way_back(m) and m["outcome"] == "committed"]
+        for lines in self.record.logs.values():
+            waves = {}
+            for line in lines:
+                if match := _FIRST_WAVE.search(line):
+                    waves[match[1]] = logged_at(line)
+                elif match := _WHOLE.search(line):
+                    ends.append((logged_at(line), int(match[1])))
+                elif (match := _ENDING.search(line)) and (start := waves.pop(match[1], None)) and match[2] == "committed":
+                    starts.append((start, int(match[1])))
         homes = self.plan["homes"]
         return [
             (start, min((end for end, other in ends if end > start and homes[other] == homes[rank]), default=NEVER))

@@ -38,7 +38,8 @@ class Homes(Checks):
                 )
                 self.hold(101, holds, f"ranks {first} and {rank} ended apart: {places}")
             for node, since, until in self.stays[rank]:
-                if until - since > 5 and until < self.end:
+                is_ahead = any(start < since and until < end for start, end in self.partings)
+                if until - since > 5 and until < self.end and not is_ahead:
                     holds = any(
                         stay[0] == node and stay[1] < until and since < stay[2] + 5 for stay in self.stays[first]
                     )

@@ -37,8 +37,8 @@ class Waves(Checks):
                 ends = {m["rank"]: m["to"] for m in attempts(order) if m["outcome"] == "committed" and homes[m["rank"]] == home}
                 holds = len(ends) == homes.count(home) and len(set(ends.values())) == 1
                 self.hold(141, holds, f"{self.describe(order)} left the group of {home} on {ends}")
-        for start, end in self.partings if self.complete else []:
-            self.hold(141, end < self.launcher["end"] or self.end < start + 60, f"a group stayed parted {self.at(start)}")
+        for start, end in self.partings if self.complete and not self.plan["parting"] and not self.crashes else []:
+            self.hold(141, end < self.launcher["end"], f"a group stayed parted {self.at(start)}")
 
     def check_diaries(self) -> None:
         for event in self.record.of("diaries"):
