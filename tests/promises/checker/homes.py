@@ -2,7 +2,7 @@
 
 import re
 
-from .base import NEVER, Checks
+from .base import NEVER, Checks, is_way_back
 
 # The shell's pid, a wrapper's copy of the output, the job's TMPDIR, and what the actors have made.
 UNCOMPARED = re.compile(r"(child|copy)\.\d+|tmp(/|$)|halt|neighbour\.log|filler")
@@ -25,9 +25,10 @@ class Homes(Checks):
         """A rank may be gone again before its first heartbeat on a node, so the commits say where it was."""
         if self.plan["parting"] or self.crashes or not self.complete:
             return
+        has_way_back = any(map(is_way_back, self.history))  # which gives only some of a group's ranks new epochs
         for rank, home in enumerate(self.plan["homes"]):
             first = self.plan["homes"].index(home)
-            for epoch, (move, *_) in self.commits[rank].items():
+            for epoch, (move, *_) in [] if has_way_back else self.commits[rank].items():
                 for other, *_ in [self.commits[first][epoch]] if epoch in self.commits[first] else []:
                     self.hold(101, other["to"] == move["to"], f"ranks {first} and {rank} parted in epoch {epoch}")
             for status in self.record.commands("status")[-1:] if not self.plan["ragged"] else []:
@@ -37,7 +38,8 @@ class Homes(Checks):
                 )
                 self.hold(101, holds, f"ranks {first} and {rank} ended apart: {places}")
             for node, since, until in self.stays[rank]:
-                if until - since > 5 and until < self.end:
+                is_ahead = any(start < since and until < end for start, end in self.partings)
+                if until - since > 5 and until < self.end and not is_ahead:
                     holds = any(
                         stay[0] == node and stay[1] < until and since < stay[2] + 5 for stay in self.stays[first]
                     )
