@@ -271,4 +271,4 @@ A second reader (a model), who wrote none of these changes, read them between f9
 
 | Test | What it no longer holds |
 |---|---|
-| `state/alarm-goes-to-worker` | An alarm that comes before every worker has run again after a freeze. The old test was right, and ferry has that fault. It is a known issue, but no case in `open-bugs` shows it |
+| `state/alarm-goes-to-worker` | An alarm that comes before every worker has run again after a freeze. The old test was right, and ferry has that fault. It is a known issue, which the open case `state/quick-alarm-goes-to-worker` now shows |

@@ -20,8 +20,8 @@ The test failed once in `make test`, with one alarm in 30 moves. On a busy machi
 That this was the cause is inferred. The test passed 42 more runs at loads of 100 to 200, ten of them with the workers or the main thread at nice 19, which we had expected to provoke it.
 But with a timer of 1 ms, workers took 6, 11, 12 and 14 alarms in four runs of 30 moves.
 
-The test thus asked for more than the fix gives. It now counts an alarm only if every worker has run since the last freeze, so it still judges each alarm that expires in a freeze.
+So the fault is not wholly fixed, and the open case `state/quick-alarm-goes-to-worker` shows the rest. The older test now counts an alarm only if every worker has run since the last freeze, so it still judges each alarm that expires in a freeze.
 With the wait for the main thread taken out of `Tracee::let_go`, it fails 4 of 4 runs, with 2 to 4 alarms each.
 
 One remedy has not been tried. A tracer that ends detaches its running threads without a further look at the queue. So each thread could leave its stop while it is still traced, and the tracer could put back any signal that it takes.
-The gate keeps its tracer for many freezes, and would need the same.
+But a tracer outlives the release, to reap the process and to serve the gate, and its end is what kills a half-built rank. Every move would depend on that change.
