@@ -179,7 +179,8 @@ std::optional<OfferedFile> EarlySender::describe(const std::string& path, const 
   if (!opened) return {};
   // Reserved space looks like a hole, and the return would not give it to an equal copy.
   if (has_holes(opened.get(), file.state)) file.reserved = reserved_extents(opened.get());
-  for (Extent& extent : file.reserved) extent.end = std::min<off_t>(extent.end, file.state.size);
+  for (Extent& extent : file.reserved)
+    extent.end = std::min(extent.end, static_cast<off_t>(file.state.size));
   std::erase_if(file.reserved, [](const Extent& extent) { return extent.end <= extent.start; });
   if (file.reserved.size() > reserved_extents_max) return {};
   open_[path] = std::move(opened);

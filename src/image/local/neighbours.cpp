@@ -103,7 +103,7 @@ std::optional<std::string> find_opened_in(const std::vector<std::string>& servic
   if (services.empty()) return std::nullopt;
   for (const auto& note : list_notes(pid).value_or(FilePaths())) {
     if (note.extension().native() != opened_mount_note_suffix) continue;
-    const std::string path = link_target_at(AT_FDCWD, note);
+    std::string path = link_target_at(AT_FDCWD, note);
     if (is_within_any(path, services) &&
         status_at(AT_FDCWD, note).value_or(Status()).times.modified < until)
       return path;
