@@ -81,7 +81,7 @@ enum class StallReadiness : std::uint8_t {
   some_are_not_ready,
   all_are_ready,
   no_other_drain,
-  storm,  // only for stall 0, which asks nothing else: many nodes are being drained
+  storm,  // many nodes are being drained, and some are not ready; stall 0 asks only the former
 };
 
 // The node's interfaces for new links, and for the state of ranks, to the nodes that it has needed.

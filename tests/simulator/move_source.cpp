@@ -55,7 +55,7 @@ void Moves::perform(Outgoing& transfer, Source::Work step) {
                   [=, this](Outgoing& it) { it.machine.on_inspected({rank}, stage_.now()); });
     case Source::Step::precopy:
       transfer.ranks.at(rank).precopy = {stage_.now(), 1, 1};
-      return work(transfer, rank, done, cluster_.scenario.precopy_time);
+      return work(transfer, rank, done, cluster_.scenario.precopy_time_of(agent_.self));
     case Source::Step::flush:
       return flush(transfer, rank);
     case Source::Step::capture:

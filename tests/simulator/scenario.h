@@ -22,9 +22,13 @@ struct Scenario {
   Weather weather;
   Duration jitter = 0s;
   std::size_t socket_buffer_bytes = 64 * kibibyte;
-  Duration work_max = 1ms;  // that one step of a move takes
-  Duration precopy_time{};  // in addition to that
-  Duration copy_time{};     // likewise
+  Duration work_max = 1ms;                    // that one step of a move takes
+  Duration precopy_time{};                    // in addition to that
+  Duration copy_time{};                       // likewise
+  std::map<NodeId, Duration> precopy_delays;  // of single nodes, in addition to precopy_time
+  Duration precopy_time_of(NodeId node) const {
+    return precopy_time + (precopy_delays.contains(node) ? precopy_delays.at(node) : 0s);
+  }
   std::uint32_t slow_path_percent = 12;
   std::uint32_t slow_node_percent = 15;
   std::uint32_t whim_percent = 0;  // of receives that come late, and of steps that fail

@@ -15,6 +15,7 @@ constexpr Duration storm_at = 3s;
 constexpr Duration notices_within = 2s;
 constexpr Duration notice = 30s;
 constexpr Duration sample_interval = 100ms;
+constexpr Duration straggler_delay = 16s;
 constexpr std::uint32_t reclaims_in_a_row = 6;
 
 // A question to the root takes one more hop in a job of this many times as many nodes.
@@ -47,6 +48,8 @@ class Storm {
     Duration slowest_drain{};      // from its own notice
   };
   Cost run();
+  // One command drains all, with no deadline, and two pre-copies take up to `delay` longer.
+  void run_with_stragglers(Duration delay);
 
  private:
   std::uint32_t count_spares() const;
@@ -184,7 +187,7 @@ Storm::Cost Storm::run() {
   cluster_.emplace(stage_, scenario_);
   cluster_->run_until(storm_at);
   stage_.tally.clear();
-  const bool is_at_once = stage_.dice.percent(25);
+  const bool is_at_once = stage_.dice.percent(25) || !scenario_.precopy_delays.empty();
   are_notices_ = kind_ == Kind::oversubscribed || (kind_ != Kind::too_few_slots && !is_at_once);
   for (const NodeId node : victims_) {
     reclaimed_.insert(node);
@@ -203,6 +206,11 @@ Storm::Cost Storm::run() {
   return {static_cast<double>(messages) / scenario_.spec.node_count(), slowest_drain_};
 }
 
+void Storm::run_with_stragglers(Duration delay) {
+  scenario_.precopy_delays = {{victims_.front(), delay / 2}, {victims_.back(), delay}};
+  run();
+}
+
 bool survives(std::uint64_t seed, std::uint32_t node_count, bool tracing) {
   const char* kind = kind_names.at(seed % kind_names.size());
   std::uint32_t size = node_count / size_ratio;
@@ -216,6 +224,8 @@ bool survives(std::uint64_t seed, std::uint32_t node_count, bool tracing) {
         large.messages_per_node, to_seconds(small.slowest_drain), to_seconds(large.slowest_drain));
     require(large.messages_per_node <= growth_per_node_max * small.messages_per_node,
             "the messages grow faster than the nodes");
+    if (static_cast<Kind>(seed % kind_names.size()) == Kind::enough_spares)
+      Storm(seed, size, tracing).run_with_stragglers(straggler_delay);
     return true;
   } catch (const Violation& violation) {
     fmt::print("violation in storm {} ({}) on {} nodes: {}\n", seed, kind, size, violation.what());

@@ -5,6 +5,11 @@
 #include "base/timeouts/moves.h"
 
 namespace ferry::protocol::drain {
+namespace {
+
+constexpr std::uint32_t all_snapshots = all_stalls - 1;
+
+}  // namespace
 
 bool CommonStalls::knows_company(Instant latest, Instant now) {
   if (company_ >= Company::few) return true;
@@ -20,14 +25,16 @@ bool CommonStalls::knows_company(Instant latest, Instant now) {
 
 // A few nodes take about equally long, so a node waits as long as it has worked. The slowest of
 // many takes far longer. The ranks run during the wait, and a straggler that is left behind stalls
-// the job again.
-Duration CommonStalls::longest_wait(Instant latest, Instant now) const {
+// the job again. A root that has not answered yet may be busy with a storm.
+Instant CommonStalls::end_of_wait(Instant latest) const {
   constexpr int slowest_over_fastest = 5;
-  const Duration worked = now - began_;
+  const Duration worked = ready_at_ - began_;
   const Duration usual = std::clamp(worked, timeouts::common_stall_min, timeouts::common_stall_max);
-  if (!has_heard_of_storm_) return usual;
-  const Duration wanted = std::max((slowest_over_fastest - 1) * worked, timeouts::straggler_wait);
-  return std::max(usual, std::min(wanted, (latest - now) / 2));
+  Duration wanted = heard_ == Company::unknown ? timeouts::common_stall_max : usual;
+  if (heard_ == Company::storm)
+    wanted = std::max((slowest_over_fastest - 1) * worked, timeouts::straggler_wait);
+  const Duration half_of_spare = (std::max(latest, ready_at_) - ready_at_) / 2;
+  return std::min(latest, ready_at_ + std::max(usual, std::min(wanted, half_of_spare)));
 }
 
 bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {
@@ -35,26 +42,30 @@ bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {
   const bool has_waited = stall <= ready_;
   if (!has_waited) {
     ready_ = stall;
+    ready_at_ = now;
     question_ = {stall};
   }
-  if (!has_waited || until_ == never) until_ = now + longest_wait(latest, now);
-  if (now < std::min(until_, latest)) return false;
+  if (now < end_of_wait(latest)) return false;
   timed_out_ = has_waited;
   question_.reset();
-  go_on_alone();
+  ready_ = granted_ = std::max(stall, all_snapshots);
   return true;
 }
 
 void CommonStalls::on_answer(std::uint32_t stall, StallReadiness readiness) {
-  const bool is_news =
-      readiness == StallReadiness::storm && !std::exchange(has_heard_of_storm_, true);
-  if (is_news && granted_ < ready_) until_ = never;  // may_begin() chooses a longer wait
-  if (stall == 0 && company_ == Company::asked)
-    company_ = readiness == StallReadiness::storm ? Company::storm : Company::few;
+  const bool is_storm = readiness == StallReadiness::storm;
+  heard_ = std::max(heard_, is_storm ? Company::storm : Company::few);
+  if (stall == 0 && company_ == Company::asked) company_ = is_storm ? Company::storm : Company::few;
   if (stall != ready_ || stall <= granted_) return;
-  if (readiness == StallReadiness::some_are_not_ready) question_ = {stall};
+  if (is_storm || readiness == StallReadiness::some_are_not_ready) question_ = {stall};
   if (readiness == StallReadiness::all_are_ready) granted_ = stall;
   if (readiness == StallReadiness::no_other_drain) go_on_alone();
+}
+
+void CommonStalls::stand_aside(Instant now) {
+  is_aside_ = true;
+  began_ = now;
+  ready_ = granted_;
 }
 
 }  // namespace ferry::protocol::drain

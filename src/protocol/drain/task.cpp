@@ -133,7 +133,8 @@ void DrainTask::advance(const NodeState& node, Instant now) {
     pace_meter_ = {};
     precopy_budget_ = {};
   }
-  if (moving_.empty() && !request_) common_stalls_.go_on_alone();
+  if (moving_.empty() && !request_) common_stalls_.stand_aside(now);
+  if (!moving_.empty()) common_stalls_.take_part();
   moving_.empty() ? complete_if_due(node, now) : obstacle_.clear();
 }
 

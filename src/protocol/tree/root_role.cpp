@@ -15,11 +15,13 @@ constexpr std::size_t held_questions_max = 4096;
 constexpr std::size_t drains_in_a_storm = 4;
 
 StallReadiness readiness_for(const StallQuery& asked, const RankTable::DrainingNodes& draining) {
-  if (asked.stall == 0 && draining.size() >= drains_in_a_storm) return StallReadiness::storm;
+  const bool is_storm = draining.size() >= drains_in_a_storm;
+  if (asked.stall == 0 && is_storm) return StallReadiness::storm;
   StallReadiness readiness = StallReadiness::no_other_drain;
   for (const auto& [node, stalls_ready] : draining) {
     if (node == asked.asker) continue;
-    if (stalls_ready < asked.stall) return StallReadiness::some_are_not_ready;
+    if (stalls_ready < asked.stall)
+      return is_storm ? StallReadiness::storm : StallReadiness::some_are_not_ready;
     readiness = StallReadiness::all_are_ready;
   }
   return readiness;
@@ -393,7 +395,8 @@ std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) {
   };
   const auto stall = [&](const StallQuery& asked) -> Content {
     const StallReadiness readiness = readiness_for(asked, rank_table.draining_nodes());
-    const bool is_final = readiness != StallReadiness::some_are_not_ready;
+    const bool is_final = asked.stall == 0 || readiness == StallReadiness::all_are_ready ||
+                          readiness == StallReadiness::no_other_drain;
     if (!is_final && state_.now - held.since < state_.timing.answer) return std::nullopt;
     return readiness;
   };

@@ -181,6 +181,7 @@ TEST_F(Drain, WaitsForOtherNodesOnlyAsLongAsItHasWorked) {
   pass(3s);
   node.leaving[0] = {.can_freeze = true};
   advance();
+  task->on_stall_answer(all_stalls, StallReadiness::some_are_not_ready);
   const auto freezes = testing::Contains(steers(SteerMove::Kind::freeze));
   pass(2800ms);
   EXPECT_THAT(take<SteerMove>(), testing::Not(freezes));
