@@ -37,11 +37,17 @@ void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order,
 // Returns the nodes that count as drained without an answer.
 std::vector<NodeId> hold_absent_nodes(const Contact& contact, const move::HoldOrder& hold,
                                       Instant limit, Completions& completions, Summary& summary) {
-  std::vector<NodeId> silent;
+  std::vector<NodeId> absent;
   for (auto& [node, completion] : completions) {
-    if (completion || !is_drained_already(contact, node, limit, completion.error())) continue;
-    if (const Result<> held = hold_absent_node(contact, node, hold, limit, completion); !held) {
-      completion = tl::unexpected(held.error());
+    if (!completion && is_drained_already(contact, node, limit, completion.error()))
+      absent.push_back(node);
+  }
+  const auto failures = keep_absent_nodes_closed(contact, absent, hold, limit, completions);
+  std::vector<NodeId> silent;
+  for (const NodeId node : absent) {
+    Result<move::Completion>& completion = completions.at(node);
+    if (failures.contains(node)) {
+      completion = tl::unexpected(failures.at(node));
     } else if (!completion) {
       summary.add_if_unanswered(contact.nodes[node].name, completion.error());
       completion = move::Completion{};

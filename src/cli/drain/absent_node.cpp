@@ -47,27 +47,31 @@ Result<> drain_once_joined(const Contact& contact, NodeId node, const move::Hold
   return fail("{}; it may be returning to the job, so drain it again", completion.error().message);
 }
 
-// It is confirmed as a roll's entries are. An agent that has read it may have renewed it since.
-Result<> write_hold(Contact contact, NodeId node, ledger::Party party,
-                    bool is_in_last_boot = false) {
+// They are confirmed as a roll's entries are, and together, since that takes several calls on every
+// node of the job. An agent that has read one may have renewed it since.
+Result<> write_holds(Contact contact, std::span<const NodeId> nodes, ledger::Party party,
+                     bool is_in_last_boot = false) {
   const Instant limit = Clock::now() + timeouts::status_any;
-  std::optional<ledger::Hold> hold;
+  std::map<NodeId, ledger::Hold> holds;
   for (int confirmations = 0; confirmations < protocol::roll::views_to_confirm;) {
     if (Clock::now() > limit)
       return fail("it does not answer, and the job has not confirmed the order; drain it again");
     const auto overview = FERRY_TRY(inquire_and_update(contact, {.awaits_everyone = true}));
     ledger::Ledger known;
     known.merge(overview.ledger_entries);
-    if (!hold) hold = set_from_outside(known, node, contact.nodes[node].generation(), party);
-    if (const protocol::NodeReport& last = overview.nodes[node].report;
-        is_in_last_boot && hold->agent == 0)
-      std::tie(hold->agent, hold->boot, hold->allocation) =
-          std::tie(last.incarnation, last.boot, last.allocation);
-    const bool is_written = !hold->supersedes(known.hold(node, party.holder));
-    confirmations = is_written && overview.is_settled ? confirmations + 1 : 0;
-    if (is_written) continue;
-    const protocol::LaunchRequest request = protocol::WriteLedger{*hold};
-    std::ignore = ask_in_touch(contact, overview, net::Topic::launch, encode(request));
+    confirmations = overview.is_settled ? confirmations + 1 : 0;
+    for (const NodeId node : nodes) {
+      const auto fresh = set_from_outside(known, node, contact.nodes[node].generation(), party);
+      ledger::Hold& hold = holds.try_emplace(node, fresh).first->second;
+      if (const protocol::NodeReport& last = overview.nodes[node].report;
+          is_in_last_boot && hold.agent == 0)
+        std::tie(hold.agent, hold.boot, hold.allocation) =
+            std::tie(last.incarnation, last.boot, last.allocation);
+      if (!hold.supersedes(known.hold(node, party.holder))) continue;
+      confirmations = 0;
+      const protocol::LaunchRequest request = protocol::WriteLedger{hold};
+      std::ignore = ask_in_touch(contact, overview, net::Topic::launch, encode(request));
+    }
   }
   return {};
 }
@@ -90,7 +94,7 @@ Result<> forestall_return(const Contact& contact, NodeId node, const move::HoldO
     return restart_agent(loop, spec, contact.credentials, restart_command(spec, node, boot), done);
   });
   if (!started && started.error().message.find(agent::refusal_without_reboot) != std::string::npos)
-    return write_hold(contact, node, order.party, true);
+    return write_holds(contact, std::array{node}, order.party, true);
   return drain_once_joined(contact, node, order, limit, completion);
 }
 
@@ -105,13 +109,22 @@ bool is_drained_already(const Contact& contact, NodeId node, Instant limit, Erro
   return report.cordon == protocol::Cordon::drained;
 }
 
-Result<> hold_absent_node(const Contact& contact, NodeId node, const move::HoldOrder& order,
-                          Instant limit, Result<move::Completion>& completion) {
-  if (order.drain.move_options.dry_run) return {};
+std::map<NodeId, Error> keep_absent_nodes_closed(const Contact& contact,
+                                                 std::span<const NodeId> nodes,
+                                                 const move::HoldOrder& order, Instant limit,
+                                                 Completions& calls) {
+  if (nodes.empty() || order.drain.move_options.dry_run) return {};
   // The scheduler's watch drains each new agent itself, if that is still due.
-  if (order.party.holder != ledger::Holder::scheduler)
-    FERRY_TRY(write_hold(contact, node, order.party));
-  return forestall_return(contact, node, order, limit, completion);
+  const Result<> written = order.party.holder == ledger::Holder::scheduler
+                               ? Result<>()
+                               : write_holds(contact, nodes, order.party);
+  std::map<NodeId, Error> failures;
+  for (const NodeId node : nodes) {
+    const Result<> held =
+        written ? forestall_return(contact, node, order, limit, calls.at(node)) : written;
+    if (!held) failures.emplace(node, held.error());
+  }
+  return failures;
 }
 
 }  // namespace ferry::cli

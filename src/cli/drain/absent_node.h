@@ -9,9 +9,11 @@ namespace ferry::cli {
 // `silence` may then get advice.
 bool is_drained_already(const Contact& contact, NodeId node, Instant limit, Error& silence);
 
-// Has the job keep the order, for the node's next agent. `completion` is the error of the call, and
-// becomes the answer of an agent that can be reached after all.
-Result<> hold_absent_node(const Contact& contact, NodeId node, const move::HoldOrder& order,
-                          Instant limit, Result<move::Completion>& completion);
+// Has the job keep the order, for the next agent of each node, and returns the failures. A node's
+// entry in `calls` is an error, and becomes the answer of an agent that can be reached after all.
+std::map<NodeId, Error> keep_absent_nodes_closed(const Contact& contact,
+                                                 std::span<const NodeId> nodes,
+                                                 const move::HoldOrder& order, Instant limit,
+                                                 Completions& calls);
 
 }  // namespace ferry::cli

@@ -23,6 +23,7 @@ void judge_by_reports(const Contact& contact, const move::HoldOrder& hold,
                       Completions& completions) {
   const Result<move::ClusterView> view = fetch_cluster_view(contact, limit);
   if (!view && (view.error().message == move::job_is_ending || is_over(contact, limit))) return;
+  std::vector<NodeId> absent;
   for (const NodeId node : nodes) {
     std::string& failure = completions.at(node)->failure;
     if (!view) {
@@ -32,10 +33,11 @@ void judge_by_reports(const Contact& contact, const move::HoldOrder& hold,
       if (!was_given_back(contact, node)) failure = move::was_reopened;
     } else if (const auto call = missed.find(node); call != missed.end()) {
       if (view->nodes[node].report.quitting && net::is_refusal(call->second.error())) continue;
-      if (const Result<> held = hold_absent_node(contact, node, hold, limit, call->second); !held)
-        failure = held.error().message;
+      absent.push_back(node);
     }
   }
+  for (const auto& [node, error] : keep_absent_nodes_closed(contact, absent, hold, limit, missed))
+    completions.at(node)->failure = error.message;
 }
 
 }  // namespace
