@@ -180,6 +180,8 @@ STORM_BUGS = [
      " || must_crowd(node, now),", ","),
     ("the first notice stalls the job before the others have come", "src/protocol/drain/common_stalls.cpp",
      "if (company_ >= Company::few) return true;", "return true;"),
+    ("a drain without a deadline never hears of a storm", "src/protocol/tree/root_role.cpp",
+     "is_storm ? StallReadiness::storm : ", ""),
 ]
 
 ROLL_BUGS = [
