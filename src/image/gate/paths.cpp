@@ -44,11 +44,16 @@ constexpr auto path_arguments = std::to_array<PathArgument>({
     {SYS_renameat2, 0, 1, false}, {SYS_renameat2, 2, 3, false}});
 // clang-format on
 
-// Links are followed as the thread would follow them, but not those of /proc to open files.
+// Links are followed as the thread would follow them, but not those of /proc to open files. The
+// kernel gives up at a ".." if anything on the host has been renamed or mounted meanwhile.
 Fd open_in_root(int root, const std::string& path, std::uint64_t flags) {
+  constexpr int attempts_max = 100;
   const open_how how{.flags = O_PATH | O_CLOEXEC | flags,
                      .resolve = RESOLVE_IN_ROOT | RESOLVE_NO_MAGICLINKS};
-  return Fd(static_cast<int>(syscall(SYS_openat2, root, path.c_str(), &how, sizeof how)));
+  for (int attempt = 1;; ++attempt) {
+    const long file = syscall(SYS_openat2, root, path.c_str(), &how, sizeof how);
+    if (file >= 0 || errno != EAGAIN || attempt == attempts_max) return Fd(static_cast<int>(file));
+  }
 }
 
 std::string real_path_of_open(const Fd& file) {

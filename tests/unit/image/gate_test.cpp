@@ -114,6 +114,24 @@ next())");
   EXPECT_EQ(hosted.wait(), 0);
 }
 
+TEST_F(ClosedGate, LetsAPathWithDotsPassWhileAnotherFileIsRenamed) {
+  shared.write("a", "");
+  std::filesystem::create_directory(shared.path + "/below");
+  Hosted hosted = start_gated(R"(
+ready(); next()
+for _ in range(300): os.stat(shared + '/below/..' * 5)
+print('passed'); next())");
+  const std::jthread renaming([&](const std::stop_token& stop) {
+    for (std::string from = shared.path + "/a", to = shared.path + "/b"; !stop.stop_requested();) {
+      std::filesystem::rename(from, to);
+      std::swap(from, to);
+      std::this_thread::sleep_for(100us);
+    }
+  });
+  step(hosted);
+  EXPECT_EQ(hosted.read_line(), "passed");
+}
+
 TEST_F(ClosedGate, LetsPassWhatTheLibraryCallsUnderItsLock) {
   Hosted hosted = start_gated(R"(
 memory, file = os.memfd_create('lent'), os.open(local + '/file', os.O_CREAT)
