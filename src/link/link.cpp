@@ -1,12 +1,15 @@
 #include "link/link.h"
 
 #include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include "base/own_call.h"
 
 namespace ferry::link {
 
 // Closing alone would not reach the peer while a child of the program holds a copy of the socket.
 Link::~Link() {
-  shutdown(socket(), SHUT_WR);
+  own_call(SYS_shutdown, socket(), SHUT_WR);
 }
 
 bool Link::write_preface(ByteView bytes) {

@@ -2,9 +2,11 @@
 
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "base/mapping_hint.h"
+#include "base/own_call.h"
 #include "base/transient.h"
 
 namespace ferry::link {
@@ -28,7 +30,7 @@ Result<SharedMemory> SharedMemory::make_transient(std::size_t bytes) {
 }
 
 SharedMemory::~SharedMemory() {
-  if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+  if (!bytes_.empty()) own_call(SYS_munmap, bytes_.data(), bytes_.size());
 }
 
 }  // namespace ferry::link

@@ -206,7 +206,7 @@ void Links::add(Rank peer, NodeId node, std::vector<Fd> descriptors,
   if (!slot.in_memory) bundles_.note_link(peer, node);
   attend(slot);
   epoll_event event{.events = slot.watched_events, .data = {.ptr = &slot}};
-  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, slot.link->socket(), &event) != 0) {
+  if (own_call(SYS_epoll_ctl, epoll_.get(), EPOLL_CTL_ADD, slot.link->socket(), &event) != 0) {
     return channels_.link_broke(peer);
   }
   channels_.writable(peer);
@@ -311,7 +311,7 @@ void Links::erase_closed() {
     std::erase_if(*slots, [](const Slot* slot) { return slot->closed; });
   for (const auto& slot : closed_) {
     // Closing would not do this while another process has a copy of the socket.
-    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, slot->link->socket(), nullptr);
+    own_call(SYS_epoll_ctl, epoll_.get(), EPOLL_CTL_DEL, slot->link->socket(), nullptr);
     --count_of(*slot);
   }
   closed_.clear();
@@ -459,7 +459,7 @@ bool Links::arm() {
 void Links::watch(Slot& slot, std::uint32_t events) {
   if (std::exchange(slot.watched_events, events) == events) return;
   epoll_event event{.events = events, .data = {.ptr = &slot}};
-  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, slot.link->socket(), &event);
+  own_call(SYS_epoll_ctl, epoll_.get(), EPOLL_CTL_MOD, slot.link->socket(), &event);
 }
 
 }  // namespace ferry::rank
