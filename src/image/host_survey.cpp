@@ -91,6 +91,8 @@ Result<HostSurvey::Uses> HostSurvey::scan_uses(bool on_every_cpu) {
 
 HostSurvey::Uses HostSurvey::uses_of(int pid) {
   Uses uses;
+  if (is_missing(read_link(proc_path(pid, "exe"))))
+    return uses;  // one of the kernel's many threads
   const std::optional<std::string> maps = read_maps_unless_stuck(pid);
   if (!maps) uses.stuck.insert(pid);
   for (const SmapsEntry& entry : parse_smaps(maps ? std::string_view(*maps) : "")) {
