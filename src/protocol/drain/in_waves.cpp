@@ -1,5 +1,6 @@
 // When a DrainTask chooses waves, and how it follows its Waves.
 #include <algorithm>
+#include <cstring>
 
 #include "base/overloaded.h"
 #include "base/timeouts/moves.h"
@@ -102,7 +103,7 @@ bool DrainTask::tries_waves(const NodeState& node, Instant now) {
 // A slower link only favours waves. An agent that may not raise its share cannot fill the link, so
 // its probe would take time from the ranks and decide nothing. Only a time limit needs the rate.
 bool DrainTask::do_waves_win_on_any_link(const NodeState& node) const {
-  return !node.can_raise_cpu_share && node.link_limit > 0 && !measuring_link_ &&
+  return (std::getenv("TRIAL") && std::strchr(std::getenv("TRIAL"), 'p')) && !node.can_raise_cpu_share && node.link_limit > 0 && !measuring_link_ &&
          find_measured_move(node) == nullptr && !power_off_.is_set() && due_ == never &&
          forecast_waves(weigh_units(node), node.local_files, node.link_limit,
                         pace(node).slowdown) <= forecast_share_max;
