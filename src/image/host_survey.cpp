@@ -3,9 +3,6 @@
 #include <filesystem>
 
 #include "base/catching.h"
-#include "base/log.h"
-#include <cstring>
-#include <thread>
 #include "image/files/notes.h"
 #include "image/files/others_maps.h"
 #include "image/files/sharers.h"
@@ -80,16 +77,8 @@ Result<HostSurvey::Uses> HostSurvey::scan_uses(bool on_every_cpu) {
     if (pids[i] != 0 && pids[i] != self)
       found[i] = catching([&]() -> Result<Uses> { return uses_of(pids[i]); });
   };
-  const Instant began = Clock::now();
-  if ((std::getenv("TRIAL") && std::strchr(std::getenv("TRIAL"), 's'))) on_every_cpu = false;
-  if (on_every_cpu && (std::getenv("TRIAL") && std::strchr(std::getenv("TRIAL"), 'u'))) {
-    std::atomic<std::size_t> next = 0;
-    const auto work = [&] { for (std::size_t i = 0; (i = next++) < pids.size();) scan(i); };
-    const std::jthread a(work), b(work), c(work);
-    work();
-  } else if (on_every_cpu) on_all_cpus(pids.size(), scan);
+  if (on_every_cpu) on_all_cpus(pids.size(), scan);
   for (std::size_t i = 0; !on_every_cpu && i < pids.size(); ++i) scan(i);
-  log_info("SURVEY {} in {:.0f} ms", pids.size(), 1e3 * to_seconds(Clock::now() - began));
   Uses uses;
   for (Result<Uses>& each : found) {
     if (!each) return tl::unexpected(each.error());
@@ -102,7 +91,7 @@ Result<HostSurvey::Uses> HostSurvey::scan_uses(bool on_every_cpu) {
 
 HostSurvey::Uses HostSurvey::uses_of(int pid) {
   Uses uses;
-  if ((std::getenv("TRIAL") && std::strchr(std::getenv("TRIAL"), 'k')) && is_missing(read_link(proc_path(pid, "exe"))))
+  if (is_missing(read_link(proc_path(pid, "exe"))))
     return uses;  // one of the kernel's many threads
   const std::optional<std::string> maps = read_maps_unless_stuck(pid);
   if (!maps) uses.stuck.insert(pid);

@@ -1,7 +1,6 @@
 #include "image/replay/scan.h"
 
 #include <sched.h>
-#include <cstring>
 #include <sys/mman.h>
 
 #include "base/replay_control.h"
@@ -65,7 +64,7 @@ Result<> run_threads(Tracee& tracee, std::size_t piece_count, ScanCpus share) {
   const cpu_set_t cpus = host_cpus();
   const std::uint64_t cpu_count = CPU_COUNT(&cpus);
   const std::uint64_t count = std::min<std::uint64_t>(
-      {threads_max, (share == ScanCpus::all ? 2 * cpu_count : cpu_count / ((std::getenv("TRIAL") && std::strchr(std::getenv("TRIAL"), 't')) ? 4 : 2)) + 1,
+      {threads_max, (share == ScanCpus::all ? 2 * cpu_count : cpu_count / 2) + 1,
        1 + piece_count / pieces_per_thread_min});
   const std::vector<int> threads = FERRY_TRY(create_unnumbered_threads(tracee, count));
   if (threads.empty()) return fail("cannot start a thread to scan its memory (see ulimit -u)");

@@ -1,6 +1,5 @@
 // When a DrainTask chooses waves, and how it follows its Waves.
 #include <algorithm>
-#include <cstring>
 
 #include "base/overloaded.h"
 #include "base/timeouts/moves.h"
@@ -20,9 +19,6 @@ constexpr double forecast_share_max = 0.75;
 
 // A deadline or a timeout must leave time for the waves, for the way back, and for another copy.
 constexpr int copies_in_time_for_waves = 3;
-
-// The waves only ever raise their estimate of the link.
-constexpr double unmeasured_link_bytes_per_second = 10e6;
 
 Waves::Stage stage_of(const NodeState::Move& move) {
   using enum Waves::Stage;
@@ -64,19 +60,16 @@ bool DrainTask::may_go_in_waves(const std::vector<std::vector<Rank>>& units,
 bool DrainTask::tries_waves(const NodeState& node, Instant now) {
   const bool is_forced = options_.method == move::Method::waves;
   std::string reason = rule_out_waves(node, now);
-  double link_rate = expected_link_rate(node);
   if (reason.empty() && !is_forced) {
     const bool knows_company =
         common_stalls_.knows_company(std::min(latest_freeze(node), due_), now);
     if (const auto question = common_stalls_.take_question()) actions_.emplace_back(*question);
-    const bool skips_probe = do_waves_win_on_any_link(node);
-    if ((!skips_probe && awaits_link_rate(moving_.front(), node)) ||
+    if (awaits_link_rate(moving_.front(), node) ||
         (!knows_company && !common_stalls_.is_in_storm()))
       return true;
     // Such a probe shows only that the link is no slower, and on a fast one a plain copy wins.
     const bool is_probe_low = lacks_share_for_link(node);
-    if (skips_probe) link_rate = unmeasured_link_bytes_per_second;
-    const double rate = std::max(link_rate, is_probe_low || skips_probe ? node.link_limit : 0);
+    const double rate = std::max(expected_link_rate(node), is_probe_low ? node.link_limit : 0);
     const double share =
         forecast_waves(weigh_units(node), node.local_files, rate, pace(node).slowdown);
     if (is_probe_low && node.link_limit == 0 && needs_gate(node))
@@ -93,20 +86,11 @@ bool DrainTask::tries_waves(const NodeState& node, Instant now) {
     return false;
   }
   parting_ = {.destination = node.leaving.at(moving_.front()).destination};
-  waves_.emplace(weigh_units(node), link_rate, is_forced);
+  waves_.emplace(weigh_units(node), expected_link_rate(node), is_forced);
   if (!needs_gate(node)) return true;
   parting_->gate = Parting::Gate::closing;
   actions_.emplace_back(CloseGate{moving_, is_forced});
   return true;
-}
-
-// A slower link only favours waves. An agent that may not raise its share cannot fill the link, so
-// its probe would take time from the ranks and decide nothing. Only a time limit needs the rate.
-bool DrainTask::do_waves_win_on_any_link(const NodeState& node) const {
-  return (std::getenv("TRIAL") && std::strchr(std::getenv("TRIAL"), 'p')) && !node.can_raise_cpu_share && node.link_limit > 0 && !measuring_link_ &&
-         find_measured_move(node) == nullptr && !power_off_.is_set() && due_ == never &&
-         forecast_waves(weigh_units(node), node.local_files, node.link_limit,
-                        pace(node).slowdown) <= forecast_share_max;
 }
 
 std::vector<WaveUnit> DrainTask::weigh_units(const NodeState& node) const {

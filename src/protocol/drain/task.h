@@ -337,7 +337,6 @@ class DrainTask {
   const NodeState::Move* find_measured_move(const NodeState& node) const;  // may be null
   std::optional<NodeResources> measured_resources(const NodeState& node) const;
   bool awaits_link_rate(Rank ready, const NodeState& node);
-  bool do_waves_win_on_any_link(const NodeState& node) const;
   bool lacks_share_for_link(const NodeState& node) const;
   bool may_precopies_pay(const NodeState& node);
   void end_costly_precopies(const NodeState& node);
