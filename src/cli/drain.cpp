@@ -1,4 +1,6 @@
 // ferry drain: empties nodes, and succeeds only when they may lose power.
+#include <set>
+
 #include "base/refusal.h"
 #include "cli/drain/absent_node.h"
 #include "cli/drain/forecast.h"
@@ -98,9 +100,29 @@ std::vector<NodeId> find_candidates(const Contact& contact, const Completions& c
   return nodes;
 }
 
-void drain(const Contact& contact, std::span<const NodeId> nodes, const move::HoldOrder& hold,
+// A borrowed machine joins during the drain, at a place that was vacant when the command began.
+// All that the command knew may have been given back since.
+Contact with_borrowed_machines(Contact contact, const Completions& completions, Instant limit) {
+  std::set<NodeId> unnamed;
+  for (const auto& [node, completion] : completions) {
+    if (!completion) continue;
+    for (const move::Outcome& outcome : completion->outcomes) {
+      if (contact.nodes.at(outcome.destination).is_vacant()) unnamed.insert(outcome.destination);
+    }
+  }
+  if (unnamed.empty()) return contact;
+  Contact later = contact;
+  later.learn_from_file();
+  if (const auto spec = fetch_spec(later, limit)) {
+    for (const NodeId node : unnamed) contact.nodes[node] = spec->nodes.at(node);
+  }
+  return contact;
+}
+
+void drain(const Contact& listed, std::span<const NodeId> nodes, const move::HoldOrder& hold,
            Instant limit, bool stay_on, Summary& summary) {
-  Completions completions = give_order(contact, nodes, hold, limit);
+  Completions completions = give_order(listed, nodes, hold, limit);
+  const Contact contact = with_borrowed_machines(listed, completions, limit);
   const std::vector<NodeId> silent = hold_absent_nodes(contact, hold, limit, completions, summary);
   const bool is_dry_run = hold.drain.move_options.dry_run;
   if (!is_dry_run && !stay_on) {

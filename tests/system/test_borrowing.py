@@ -43,13 +43,26 @@ def test_each_drain_borrows_a_machine_and_the_job_never_grows(ferry):
     for index, new in (1, "ada"), (0, "bob"), (1, "cy"), (0, "local1"):
         old, machines[index] = machines[index], new
         pid = job.node(old)["pid"]
-        assert "waits for a borrowed machine" in job.ferry("drain", old).ok().stderr
+        drain = job.ferry("drain", old).ok()
+        assert "waits for a borrowed machine" in drain.stderr
+        assert drain.stdout.count(f"moved from {old} to {new}:") == 2
         assert placement(job) == [machines[0]] * 2 + [machines[1]] * 2
         job.wait_for(lambda old=old: released(ferry)[-1:] == [old], f"{old} to be released")
         wait_until(lambda pid=pid: not is_alive(pid), f"the agent of {old} to exit")
         assert names(job) == sorted(machines)
     expect_all_chatter(finish_chatter(ferry, job).stdout, 4)
     assert released(ferry) == ["local1", "local0", "ada", "bob"]
+
+
+def test_one_command_drains_every_node_that_it_knows(ferry):
+    offer(ferry, "ada", "bob")
+    job = ferry.start("-n", 2, "--local", 2, *COMMANDS, CHATTER).wait_running()
+    moves = job.ferry("drain", "--json", "local0", "local1").ok().json()["moves"]
+    assert sorted(move["to"] for move in moves if move["outcome"] == "committed") == ["ada", "bob"]
+    job.wait_for(lambda: names(job) == ["ada", "bob"], "both nodes to be given back")
+    job.wait_for(lambda: "local0 has left job chatter\n" in job.ferry("drain", "--dry-run", "local0").stderr,
+                 "the command to know of that")
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
 
 
 def test_without_a_machine_the_job_says_so_and_keeps_asking(ferry):
