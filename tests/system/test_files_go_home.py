@@ -365,6 +365,18 @@ def test_output_gets_its_name_back_in_a_working_directory_that_was_wiped(site: S
     assert site.files("host0") == {"out/result": "1", "log": "2"}
 
 
+def test_an_outdated_early_copy_does_not_hide_that_the_working_directory_was_wiped(site: Standing) -> None:
+    site.launch("-n", 1, "--spares", 1)
+    site.ranks.must(0, "open('result', 'w').write('1')")
+    site.job.drain("host0")
+    site.run("host0", "find . -mindepth 1 -delete")
+    site.ranks.must(0, "open('log', 'w').write('2')")
+    site.job.wait_for(lambda: "log" in site.run("host0", "ls"), "the early copy")
+    site.ranks.must(0, "open('log', 'w').write('3')")
+    site.end().ok()
+    assert site.files("host0") == {"result": "1", "log": "3"}
+
+
 def test_changes_go_home_into_a_directory_that_the_job_had_closed(site: Standing) -> None:
     site.launch("-n", 1, "--spares", 2)
     site.ranks.must(0, "os.mkdir('closed', 0o600); os.mkdir('again', 0o600)")

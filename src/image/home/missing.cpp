@@ -16,6 +16,7 @@ bool was_wiped(const Planning& planning, const std::string& directory) {
     if (slot.before == nullptr || is_directory(slot.before)) continue;
     const std::string path = slot.path();
     if (directory != "." && !is_within(path, directory)) continue;
+    if (planning.given.added_early_paths.contains(path)) continue;  // it may have come since
     if (slot.had_file && !planning.given.earlier.named.contains(path)) return false;
     had_old_file |= slot.before->changed < planning.given.job_started;
   }

@@ -318,6 +318,9 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   if (early.versions) rest = std::move(early.versions);
   circumstances.half_written = early.half_written;
   circumstances.early_paths = early.paths;
+  for (const std::string& path : early.paths) {
+    if (!versions.before.contains(path)) circumstances.added_early_paths.insert(path);
+  }
   circumstances.split_inodes = early.split_inodes;
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
   plan.history.named.merge(early.named);

@@ -65,6 +65,7 @@ struct Circumstances {
   std::set<std::string> shared_directories;   // see Directory::is_shared; likewise
   std::set<Identity> half_written;            // perhaps, by a return that was cut short
   std::set<std::string> early_paths;          // whose version that left is an early copy
+  std::set<std::string> added_early_paths;    // those of them under which no file has left
   std::set<std::uint64_t> split_inodes;       // see EarlyBase
   bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in
