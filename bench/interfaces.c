@@ -17,7 +17,7 @@ static int counts[ranks_max], places[ranks_max];
 static double *in, *out, *exposed;
 static long calls;
 static MPI_Datatype strided;
-static MPI_Comm thread_comms[thread_count];
+static MPI_Comm thread_comms[thread_count], team;
 static MPI_Win win;
 static MPI_File file;
 
@@ -143,6 +143,31 @@ static void short_lived(void) {
   MPI_Comm_free(&comm);
 }
 
+// Three teams of unequal size, whose members are spread over the nodes.
+static int team_of(int member) {
+  return (member % 7 > 0) + (member % 7 > 2);
+}
+
+// A few pairs exchange far more than the rest, and the buffers are written anew in each step.
+static int skewed_count(int from, int to) {
+  const int rarity = 1 + (7 * from + 13 * to) % 31;
+  return 1 + (count - 1) / (rarity * rarity);
+}
+
+static void skewed_teams(void) {
+  static int incoming[ranks_max];
+  static double one = 1, all;
+  for (int other = 0, member = 0; other < size; other++) {
+    if (team_of(other) != team_of(rank)) continue;
+    counts[member] = skewed_count(rank, other), incoming[member] = skewed_count(other, rank);
+    for (int i = 0; i < counts[member]; i += 8)
+      in[places[member] + i] = value_of(rank, places[member] + i);
+    member++;
+  }
+  MPI_Alltoallv(in, counts, places, REAL, out, incoming, places, REAL, team);
+  MPI_Allreduce(&one, &all, 1, REAL, MPI_SUM, team);
+}
+
 // ---- Checks of the last step.
 
 static int holds(const double* numbers, long length, int owner, long first) {
@@ -169,6 +194,16 @@ static int holds_all(long first) {
 static int has_halo(void) {
   for (int i = 0; i < neighbours; i++) {
     if (!holds(out + i * count, count, neighbour(i, -1), i * count)) return 0;
+  }
+  return 1;
+}
+
+static int has_part_of_team(void) {
+  int own;
+  MPI_Comm_rank(team, &own);
+  for (int other = 0, member = 0; other < size; other++) {
+    if (team_of(other) != team_of(rank)) continue;
+    if (!holds(out + places[member++], skewed_count(other, rank), other, places[own])) return 0;
   }
   return 1;
 }
@@ -235,6 +270,7 @@ static int has_written(void) { return read_all(), holds(out, count, rank, 0); }
 enum Needs {
   nothing,
   strided_type,
+  teams,
   allocated_window,
   created_window,
   plain_file,
@@ -278,6 +314,7 @@ static const Row rows[] = {
     {"alltoall", alltoall, has_part_of_all, each_rank},
     {"new-alltoall", new_alltoall, has_part_of_all, each_rank},
     {"alltoallv", alltoallv, has_part_of_all, each_rank},
+    {"skewed-teams", skewed_teams, has_part_of_team, each_rank, teams},
     {"put", put, has_put, 1, allocated_window},
     {"get", get, has_peers, 1, allocated_window},
     {"accumulate", accumulate, has_accumulated, 1, allocated_window},
@@ -295,6 +332,7 @@ static void make_strided(int block, int stride) {
 static void prepare(enum Needs needs) {
   const MPI_Aint bytes = count * sizeof *in;
   if (needs == strided_type) make_strided(strided_block(), 2 * strided_block());
+  if (needs == teams) MPI_Comm_split(WORLD, team_of(rank), rank, &team);
   if (needs == allocated_window) {
     MPI_Win_allocate((bytes + 63) / 64 * 64, sizeof *in, MPI_INFO_NULL, WORLD, &exposed, &win);
     memcpy(exposed, in, bytes);
@@ -352,6 +390,7 @@ static void measure(const Row* row, const char* title) {
     fprintf(stderr, "%s: rank %d has a wrong answer\n", title, rank);
     MPI_Abort(WORLD, 1);
   }
+  if (row->needs == teams) MPI_Comm_free(&team);
   if (has_window) MPI_Win_free(&win);
   if (row->needs >= plain_file) MPI_File_close(&file);
   free(in), free(out);
