@@ -46,7 +46,20 @@ In the profile most of the time is the wait in `epoll_wait` and the poll around 
 
 ## The result
 
-Commits c639e860 and 75b6ab88 took turns, three times. [The cost with no drain](../docs/reference/standing-cost.md#between-nodes) has the ratios for all four MPIs. Microseconds under Open MPI 4:
+Commits c639e860 and 75b6ab88 took turns, three times. The jobs were root's. This is the later commit's time over the native one, as the median and the range:
+
+| 8 nodes of 4 ranks | Open MPI 4 | Open MPI 5 | MPICH | Intel MPI |
+|---|---|---|---|---|
+| Halo of 26, 64 bytes | 0.64 (0.30 to 0.79) | 0.37 (0.34 to 1.18) | 0.36 (0.34 to 2.08) | 0.30 (0.28 to 0.60) |
+| Halo of 26, 1 KiB | 0.42 (0.40 to 0.83) | 0.53 (0.45 to 0.97) | 0.26 (0.25 to 0.26) | 0.35 (0.34 to 0.41) |
+| Halo of 26, 4 KiB | 0.93 (0.86 to 1.00) | 1.08 (1.05 to 1.44) | 0.65 (0.49 to 0.65) | 0.88 (0.76 to 0.91) |
+| Halo of 1 KiB and a sum | 0.85 (0.81 to 0.87) | 0.96 (0.86 to 1.02) | 0.60 (0.58 to 0.60) | 0.77 (0.67 to 0.84) |
+| The same after 325 µs ±10% of computing | 0.89 (0.84 to 0.90) | 0.90 (0.82 to 0.98) | 0.71 (0.66 to 1.20) | 0.83 (0.77 to 0.85) |
+| Halo of 1 KiB after 325 µs ±90% | 0.93 (0.91 to 2.02) | 0.97 (0.57 to 1.03) | 0.77 (0.73 to 0.78) | 0.88 (0.84 to 0.93) |
+| Allreduce, 8 bytes | 0.65 (0.60 to 0.65) | 0.42 (0.20 to 0.51) | 0.79 (0.77 to 0.81) | 0.45 (0.44 to 0.45) |
+| Allreduce, 4 KiB | 0.47 (0.44 to 0.51) | 0.38 (0.19 to 0.40) | 0.31 (0.30 to 0.33) | 0.69 (0.66 to 0.79) |
+
+Microseconds under Open MPI 4:
 
 | | Before | After |
 |---|---|---|

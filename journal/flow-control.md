@@ -52,7 +52,7 @@ The proof avoids each fault of the first attempt.
 - A rank that has called MPI since it was first asked, and has not ended the wait, may be polling. The reliefs are then quick for the rest of that wait.
 - A rank may watch a file that the sender writes, so reliefs go on every 10 s. Such a program gets 1 GB in under three minutes, where it took 4 s, and `mpirun` on one node would not end it.
 
-The fast path has one more comparison for each arriving message, and `MPI_Recv` has a wrapper that writes a few thread-local words. Their cost was not measured.
+The fast path has one more comparison for each arriving message, and `MPI_Recv` has a wrapper that writes a few thread-local words. [Their cost is within the noise](standing-cost.md#against-030-as-an-ordinary-user).
 
 A second reader (a model) found two kinds of program that this proof made crawl. The seconds are rough, for 120 MB in messages of 2,000 bytes on a busy machine, where the quick reliefs took 4 to 7 s.
 

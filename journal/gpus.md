@@ -78,5 +78,8 @@ The step now asks for the number there too, if all nodes have the same. With `--
 
 ## The trials of this code on a real GPU
 
-None has run yet, since no machine with a GPU could be had. So the part is off unless the job has `FERRY_MOVE_GPUS=1`. The signs of managed memory, IPC and MPS in `src/image/gpu/signs.cpp`,
+None has run yet, since no machine with a GPU could be had. Three later requests for one, in the course of an hour, failed too.
+Of the trials, only the child process and the device pointers can be rehearsed on the stand-in, where they pass. The stencil and the frameworks need CUDA's runtime, so those trials may have faults of their own.
+
+So the part is off unless the job has `FERRY_MOVE_GPUS=1`. The signs of managed memory, IPC and MPS in `src/image/gpu/signs.cpp`,
 and the flags of the driver's buffer, have been checked only against the stand-in, which was written from the same beliefs. What huge pages gain in this form is not measured.

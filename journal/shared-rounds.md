@@ -46,7 +46,7 @@ No run has had 128 nodes with a core for each rank. On stand-in nodes of 32 idle
 | 16 nodes of 2: 8 bytes | 105, 132, 106 | 88, 72, 64 |
 | 16 nodes of 2: 4 KiB | 168, 213, 183 | 110, 113, 90 |
 
-[The cost with no drain](../docs/reference/standing-cost.md#between-nodes) has the ratios to all four MPIs.
+[The entry on bundles](bundles.md#the-result) has the ratios to all four MPIs.
 
 ## A short `MPI_Reduce`
 
@@ -74,4 +74,4 @@ read is the miss on the record's first word. On 32 idle cores that halo took 41,
 
 A rank that waits copies its long messages for a resend, and we suspected that copy in a halo of 64 KiB on 32 ranks of one node. Commit 5618ee82 has switches for it, and 963f893d removes them.
 Milliseconds of three runs: 3.6, 3.7 and 4.8 as it is; 4.9, 3.3 and 3.5 with acknowledgements first; 3.3, 3.0 and 4.4 with the copy put off for 64 polls; 3.4, 3.3 and 4.6 without it.
-So it is not the cause, and without it a halo of 16 KiB waits 500 ms for acknowledgements. We now suspect the inbox, whose 32 blocks cannot hold 26 such messages. One copy through lent memory was not built.
+So it is not the cause, and without it a halo of 16 KiB waits 500 ms for acknowledgements. We now suspect the inbox, whose 32 blocks cannot hold 26 such messages. [That was wrong too](standing-cost.md#a-larger-inbox-gains-nothing). One copy through lent memory was not built.

@@ -258,7 +258,7 @@ Wrong guesses:
 is fast, which could not be measured. It would cost a pipe for each direction of a link, a second path whose pages
 a move must drain, and a choice at run time, since here it loses more than half.
 
-## What is still missed
+## What was still missed then
 
 - **A small allreduce within a node,** and 8 bytes between near cores. The profile is flat: no function of
   ferry's has more than 6%. A receive's request and its posting, before the send, are the largest part.
@@ -271,3 +271,89 @@ a move must drain, and a choice at run time, since here it loses more than half.
   included, and a small allreduce then takes about 200 µs. Once they take turns it takes 8.
 - **Programs with one message for each neighbour**, like the ocean model and LAMMPS, give holding nothing
   to gather. They run at `mpirun`'s speed, and not at 0.9 of its time.
+
+## Against 0.3.0, as an ordinary user
+
+**Problem.** The published figures were of root's jobs, and no run had set the present code against 0.3.0. So a regression would not have shown, and the cost of the bound in flow control and of the note that each program leaves at its exit was unknown.
+
+14f9e0fc and a688ae41 took three turns as `nobody`, on a virtual machine that ran nothing else. Both ran the later commit's `bench/interfaces --repeats 1 --ferry`, so each job had a native one beside it.
+[The cost with no drain](../docs/reference/standing-cost.md) has the ratios. A cell here has the microseconds of 0.3.0's three turns, and after the arrow the later commit's.
+In the first turn the host withheld 78 and 141 CPU seconds, and in the others under 2. A dash is a row that the first turn did not reach in its 35 s.
+
+| 8 nodes of 4 ranks | Open MPI 4 | Open MPI 5 | MPICH | Intel MPI |
+|---|---|---|---|---|
+| Halo of 26, 1 KiB | 602 315 320 → 12400 152 154 | 428 368 347 → 1120 187 174 | 14500 357 338 → 5880 600 177 | 372 454 323 → 8220 230 160 |
+| That halo and a sum | 1120 405 435 → 23700 412 328 | 577 452 413 → 757 626 437 | 3210 869 447 → 14300 430 357 | 560 423 406 → 4680 404 383 |
+| The same after 325 µs ±10% of computing | 16600 740 714 → 3500 742 661 | 893 752 726 → 3030 888 718 | 2180 774 805 → 6050 750 717 | 878 737 734 → 1060 726 689 |
+| Halo of 26, 64 KiB | 6490 4100 4150 → 22600 3690 4510 | 3610 3520 3430 → 4880 6630 3620 | 14600 3820 4160 → 12900 3630 4540 | 4120 3480 3710 → 13600 3690 4020 |
+| Allreduce, 8 bytes | 79.3 76.3 64.1 → 55.4 43.9 39.2 | 74.5 72.4 163 → 43.7 72.2 36.3 | 93 75.6 65.6 → 88.7 48.6 41 | 74.1 77 61.7 → 50.1 45.3 38.5 |
+| Allreduce, 4 KiB | 119 120 98.9 → 143 67.6 64.4 | 108 102 211 → 69.6 70.3 58 | 168 128 96.9 → 89.6 75 62.2 | 115 121 91.1 → 108 77.6 62.1 |
+| Uneven teams, up to 3 KB | 617 374 423 → 375 380 319 | 410 325 305 → 44400 334 311 | 336 486 325 → 689 352 300 | 433 366 316 → 58900 373 308 |
+| Uneven teams, up to 300 KB | 896 671 1050 → 611 656 595 | 644 630 675 → 15400 772 594 | 838 634 648 → 692 667 612 | 684 658 589 → 39500 684 561 |
+
+| One node | Open MPI 4 | Open MPI 5 | MPICH | Intel MPI |
+|---|---|---|---|---|
+| Round trip, 8 bytes, 2 ranks | 0.483 0.538 0.877 → 1.1 0.439 0.911 | 0.572 1.08 1.05 → 1.09 1.12 1.05 | 2.82 3.13 3.14 → 4.43 3.26 3.15 | 0.591 1.05 1.04 → 1.45 1.07 1.07 |
+| Stream, 8 bytes, 2 ranks | 2.15 2.17 2.93 → 4.34 2.42 3.14 | 3.35 4.92 5.53 → 5.91 4.71 4.66 | 6.54 7.55 7.38 → 10.3 7.67 7.49 | 3.28 4.49 4.46 → 6.69 4.48 4.35 |
+| Round trip, 1 MiB, 2 ranks | 100 97.5 344 → 458 96.9 335 | 99.3 363 334 → 130 334 332 | 104 350 337 → 136 333 327 | 113 345 336 → 526 323 323 |
+| Halo of 26, 1 KiB | 48.7 81.2 85.7 → 11400 83.4 47.6 | 1980 56.6 59.4 → 5640 99.4 91.8 | 64.9 62.2 115 → 250 77 83.2 | 64.9 90.2 91.1 → 9360 99.2 51.7 |
+| Halo of 26, 64 KiB | 3840 4840 4670 → 8390 5180 3330 | 13200 2950 2810 → 9280 4300 4090 | 4630 3560 5300 → 7970 3640 3860 | 3660 3850 4200 → 5250 3560 3320 |
+| Allreduce, 8 bytes | 7.72 2.99 2.94 → 6.28 6.66 3.02 | 36.8 3.42 2.66 → 4.5 3.71 2.58 | 18.2 2.49 3.22 → 4.35 4 2.55 | 76 2.57 2.44 → 5.89 4.31 3.18 |
+| Allreduce, 64 KiB | 168 99.9 98.8 → 126 182 140 | 1170 95.4 101 → 125 167 101 | 238 97.1 90.7 → 169 124 97.6 | 6440 107 93.5 → 176 166 102 |
+| Reduce of reals, 8 bytes | 14.9 4.03 4.88 → 6.4 6.44 5.75 | 2140 4.32 4.28 → 5.81 4.87 4.92 | 55.5 12.3 13.7 → 20.7 13.3 11.6 | 12300 3.45 2.91 → 4.79 7.18 3.23 |
+| All-to-all, 64 KiB | 10500 7700 5830 → 6490 5180 5850 | 42800 3540 3690 → 6280 4700 3740 | 15700 3640 3300 → 3670 7790 4930 | 46000 3700 3840 → 5530 5200 3710 |
+| Uneven teams, up to 3 KB | - 14.9 9.49 → - 10.6 9.84 | - 10.1 9.2 → - 10.3 9.12 | - 17.6 14.9 → - 10.6 8.88 | - 9.61 15.9 → - 10.4 9.5 |
+| Uneven teams, up to 300 KB | - 694 339 → - 374 432 | - 391 399 → - 406 428 | - 679 411 → - 394 624 | - 444 416 → - 402 395 |
+
+An earlier series set 14f9e0fc against 450a5307, under Open MPI 4. The host withheld 187 and 52 CPU seconds in the first two turns of 0.3.0, and 126 in the first of the later commit. So 0.3.0 has only one quiet turn there.
+
+| Under ferry / natively | 0.3.0 | 450a5307 |
+|---|---|---|
+| The generator on 8 nodes, s | 18.64/11.43, 7.16/8.96, 2.74/2.75 | 14.64/8.28, 2.04/2.89, 2.08/2.95 |
+| LAMMPS on one node, s | 8.78/4.88, 5.92/4.80, 4.72/4.85 | 7.29/9.86, 4.84/4.85, 4.93/4.84 |
+| LAMMPS on four, s | 10.70/6.94, 5.06/4.98, 5.12/5.05 | Out of time, 4.96/4.98, 5.01/5.10 |
+| Halo and sum on 8 nodes, as a ratio | 4.95, 15.54, 1.97 | 0.78, 0.55, 1.09 |
+| Uneven teams of up to 3 KB on 8 nodes, as a ratio | 29.44, 43.60, 1.15 | 3.17, 1.00, 1.29 |
+| The same of up to 300 KB | 26.60, 15.78, 1.20 | 1.04, 2.36, 1.05 |
+
+The baseline 9d1826e was not timed again.
+
+**Gains.** Between nodes, a short halo mostly takes about half of 0.3.0's time, and a short sum about two thirds. The uneven teams gain nothing there, and take 1.1 to 1.3 times as long as under Open MPI.
+
+**Flow control costs nothing that shows.** In the last turn, a round trip of 8 bytes took at most 0.04 µs longer than in 0.3.0 under each MPI, and a stream was 7% slower at worst.
+
+**Starting a program has become slower.** A rank's loop of 500 times `/bin/true` took 0.777, 0.767 and 0.755 s in 0.3.0, and now takes 1.156, 0.831 and 0.833 s. Under `mpirun` the quiet turns took 0.42 s.
+That is 0.14 ms more for each program. It bounds the cost of the note at the exit, which was not timed apart from the other changes to the preloaded library.
+
+**Three turns cannot settle two more rows.** Within a node, a short `MPI_Reduce` of reals took 13 to 60% longer than in 0.3.0 in both quiet turns under both Open MPIs, and an allreduce of 64 KiB 40 to 80% longer under Open MPI 4. Neither was traced.
+The 0.3.0 of the disturbed turn was slower in both. LAMMPS on one node, at 1.00 and 1.02 against one quiet 0.97, is as uncertain.
+
+### A larger inbox gains nothing
+
+The worst gap is the halo of 64 KiB within a node. We believed that its 26 messages overflow the inbox's 32 blocks, and then trickle through rings of 2 KiB. Two variants ran in the same turns, under Open MPI 4.
+They were edits of three constants and one line in `src/link/inbox.h` and `ring_link.cpp`, made in the benchmark's build, so no commit has them.
+
+| Microseconds | Halo, 64 KiB | All-to-all, 64 KiB | Halo, 1 KiB |
+|---|---|---|---|
+| As it is | 8,390, 5,180, 3,330 | 6,490, 5,180, 5,850 | 11,400, 83, 48 |
+| 128 blocks, of which a link still fills 16 | 10,900, 3,600, 3,500 | 29,600, 3,700, 4,110 | 3,720, 56, 49 |
+| That, and a long message waits for a block | 4,090, 4,630, 3,320 | 7,080, 5,200, 4,660 | 80, 77, 54 |
+
+The halo's best turn is the same in all three, and the native one takes about 750 µs. The all-to-all may gain a quarter from the larger inbox, but the third row does not confirm that, and each rank could take 1.5 MB more. So nothing was changed.
+In two profiles of the halo, `memmove` had 51 and 56% of the ranks' time, and the polls 34 and 26%. A third did not name `memmove`. So the copies alone take over twice the native time, and only fewer copies can close this gap.
+
+### What stands in the way of each target
+
+The targets are ferry's time over the native one, under all four MPIs. The figures are the four medians.
+
+| Row | Target | Now | What stands in the way |
+|---|---|---|---|
+| A short sum on 128 nodes or more | 0.8 | On 8 nodes, 0.33 to 0.87 | No run has had 128 nodes with a core for each rank. MPICH's sum of 8 bytes misses, and has no profile |
+| The halo of 26 with a sum | 0.5 | 0.57 to 1.23 | Under Open MPI 4 the halo takes 153 µs and the sum 42, but together they take 330 to 410. We suppose that the sum lines the ranks up, so that a step pays for the whole path through boxes and mates, which halos alone overlap; or that [bundles are suspended](bundles.md#the-result). Neither was counted. Even the two parts' sum would be 0.45 to 0.5 |
+| The halo of 6 | 1.0 | Not measured | The benchmark has no such row. Bundles need 8 peers, so they leave it alone |
+| The generator's messages a second | 40,000 | 50,000 | It is met on loopback, under Open MPI 4. A link with a limit was not tried |
+| A short `MPI_Reduce` | 1.0 | 1.30 to 2.69 | Reals stay with the library, since [the root alone cannot promise the same bits](shared-rounds.md#a-short-mpi_reduce) |
+| Halos of 64 KiB within a node | 0.9 | 2.36 to 5.41 | The copies, as above. One copy needs the sender's buffer to be lent, and taken back before `fork`, `munmap`, `madvise` and a move. That is not built |
+| Sums of 64 KiB; all-to-all | 0.6; 0.8 | 0.55 to 1.81; 2.32 to 4.47 | The same lending |
+| 8 bytes within a node | 1.2 | Round trip 1.12 to 1.34; stream 0.55 to 1.86 | The profile [is flat](shared-rounds.md#quiet-rings). One object for request, receive and completion was not tried |
+| Real applications | 1.0 | LAMMPS 0.98 to 1.02 in quiet turns | That is within the noise of the target. The other three were not timed again |
