@@ -20,6 +20,9 @@ METHODS = ["auto"] * 10 + ["stop-and-copy"] * 5 + ["replay"]
 METHODS_OF_LARGE_RANKS = METHODS + ["pre-copy"] * 48
 METHODS_OF_GROUPS = METHODS + ["waves"] * 48
 
+# One rank follows this link in each step. While it leads to the node's own disk, a gate holds that rank.
+LINK = "link"
+
 SHARED, OWN, INDEPENDENT = "shared disk", "own disks", "independent ranks"
 
 # The ranks on each node, where their logs are, and their state. Most are small, since those are cheap.
@@ -100,6 +103,8 @@ class Drain:
             return drain, None
         nodes = {rank["node"] for rank in self.scene.status()["ranks"]}
         self.tally["drains struck between two waves"] += {self.source, self.destination} <= nodes
+        if self.choose.random() < 0.7:
+            (self.scene.ferry.root / LINK).symlink_to("disk/nothing")
         return drain, point
 
     def _begin(self):
@@ -136,7 +141,9 @@ class Drain:
             if point:
                 self.scene.holds.release(point)
             time.sleep(self.choose.choice(OUTAGES_SECONDS))
-        return drain.wait(), faults.dead
+        answer = drain.wait()
+        (self.scene.ferry.root / LINK).unlink(missing_ok=True)
+        return answer, faults.dead
 
 
 def spare_the_disks(nodes):
@@ -161,9 +168,7 @@ def test_many_drains(ferry, stage, seed, request, record_property):
     layout += " --independent-ranks" * (kind == INDEPENDENT)
     traffic = UNEVEN_TRAFFIC + ["--state", state, "--rewrite", 0.01]
     methods = METHODS_OF_LARGE_RANKS if state == "17M" else METHODS
-    timing = ["--ticks", disk / "ticks"]
-    if kind == OWN and choose.random() < 0.3:  # one rank looks for a local file in each step, which a gate holds
-        timing += ["--silent-while", disk / "never", "--silent-rank", choose.randrange(sum(counts))]
+    timing = ["--ticks", disk / "ticks", "--silent-while", ferry.root / LINK, "--silent-rank", choose.randrange(2)]
     scene = stage(len(counts) + 2, layout, NODE_TIMEOUT, traffic, rate=40, slots=counts[0],
                   timing=timing, set_up=spare_the_disks, private_directory=None if kind == SHARED else disk)
     first_nodes = scene.trial.placement()
