@@ -44,6 +44,8 @@ The job script's saved files were equal with and without the drain. The reader d
 | Chapter 7's script lacks `--no-kill`, which chapter 4 demands. Nothing said where `pool` is, what `LOCAL_DISK` is in chapter 6, or where the Debian package installs | | A sentence for each |
 | Riddles: "frozen", "no launcher", `--grace 0`, "A deadline never ends a drain", "drain it again before a second reboot", the row on replay, and a table that read "If the job has: No option" | | Rewritten or explained in place |
 
+A later comparison with the reference showed that the README and chapters 3 and 4 implied moves on a real GPU, which only a prototype has made. They now say so.
+
 The entry for 0.4.0 in the changelog had 22 KB, with 46 upgrade steps in the order of their making. It lacked the site's defaults, `ferry status --all`, and the steps for the input of `srun` and for later launches beside a drained node. It now has 14 KB, opens with what is new, sorts the steps by subject, and sums up the fixes.
 
 **What is left.** The list of known issues is still written by hand, and many of its entries lack a workaround. "Root" has one meaning in the chapters, but the reference and the code still use it for a directory and for an agent too.
