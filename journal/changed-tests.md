@@ -266,6 +266,8 @@ A second reader (a model), who wrote none of these changes, read them between f9
 | `test_a_dry_run_finds_that_the_destination_has_no_home_directory` | Split in two | The same refusal, where the parent directory cannot be listed. The old set-up now moves, and its files are checked |
 | `test_a_machine_with_one_node_warns` | Renamed. The move is refused until `--accept numa-nodes` | Stricter: the old assertions follow the refusal |
 | `test_a_fault_during_mpi_init_that_heals_in_time_costs_only_time` | It strikes only after every node has reported | The test was wrong: it waited for a state that such a node never has, and so never healed the fault. Limits and assertions are the same |
+| The judge of `returns/generated` (a7c2bf3f) | An old version need not remain if each of its names was removed or overwritten by one side | The judge was wrong. The reader ran seeds 4080 and 4085 and followed their steps: in each, the rank removes one name and the script gives up the other. A version that keeps any name must still remain |
+| `test_an_unfit_container_runs_as_written_and_is_named[option]` (7cc6f961) | The refusal names the open image, and not the namespace | The same refusal, and the launcher must still name `--uts`. The other case still asks for the namespace |
 
 ### Weaker
 
