@@ -76,46 +76,56 @@ def wave_breaker(job: Driver, rng: Random) -> None:
                 job.command("undrain", *names)
 
 
+def _end_job(job: Driver, rng: Random, how: str, nodes: list[str]) -> None:
+    rank = rng.choice([rank for rank, node in job.places().items() if node in nodes])
+    job.note("failure", how=how, rank=rank)
+    if how == "stop":
+        job.command("stop", wants_json=False)
+    else:
+        (RECORDS / f"fail.{rank}").symlink_to(how)
+
+
 def end_halfway(job: Driver, rng: Random, threads: list) -> None:
     job.settle(threads)
     job.calm.clear()
-    source = rng.choice(job.occupied())
+    source, orders = rng.choice(job.occupied()), []
 
     def drain() -> None:
-        job.command("drain", source, "--method", "waves", "--bandwidth", "10MB/s")
+        orders.append(job.command("drain", source, "--method", "waves", "--bandwidth", "10MB/s"))
         job.calm.set()
 
     threads.append(job.aside(drain))
     match = await_log_line(job, _COMMIT, 60)[1]
-    time.sleep(rng.uniform(0.1, 1.5))
-    if rng.random() < 0.3:
-        _send_on_errand(job)
-    await_log_line(job, rng.choice(["", "", "flush begins", "the state is sent", "commit begins"]), 3)
-    how = rng.choice(["source", "destination", "both", "source's agent", "destination's agent", "stop", "kill"])
     destination = match[2] if match else source
-    job.note("halfway", how=how, places=sorted(job.places().items()))
-    victims = {"source": [source], "destination": [destination], "both": [source, destination]}.get(how.split("'")[0])
-    if not victims:
-        rank = rng.choice([rank for rank, node in job.places().items() if node in (source, destination)])
-        job.note("failure", how=how, rank=rank)
-        if how == "stop":
-            job.command("stop", wants_json=False)
-        else:
-            (RECORDS / f"fail.{rank}").symlink_to(how)
-    for name in dict.fromkeys(victims or []):
-        if how.endswith("agent"):
-            job.note("power-off", node=name, why="crash", how="agent")
-            send(job.hosts[name].having("agent"), signal.SIGKILL)
-        else:
-            switch_off(job, name, "crash")
+    time.sleep(rng.uniform(0.1, 1.5))
+    if rng.random() < 0.4:
+        _send_on_errand(job)
+    cue = rng.choice(["", "flush begins", "the state is sent", "commit begins", "way back", "end"])
+    if cue == "way back":
+        reset_connections(job, source)
+        cue = rf"to {source}: .*" + rng.choice(["prepare begins", "the state is sent", "commit begins", "committed"])
+    await_log_line(job, "(?!)" if cue == "end" else cue, 60 if cue == "end" else 5)
+    how = rng.choice(["power"] * 4 + ["agent", "agent", "stop", "kill"])
+    victims = sorted(set(rng.choice([[source], [destination], [source, destination]])))
+    job.wiped = [source] * (cue == "end" and [order["status"] for order in orders] == [0])
+    if job.wiped:
+        how, victims = "power", [source, *{destination, *job.occupied()} - {source}]
+    job.note("halfway", how=how, cue=cue, victims=victims, places=sorted(job.places().items()))
+    if how in ("stop", "kill"):
+        _end_job(job, rng, how, [source, destination])
+    for name in victims if how == "power" else []:
+        switch_off(job, name, "crash")
+    for name in victims if how == "agent" else []:
+        job.note("power-off", node=name, why="crash", how="agent")
+        send(job.hosts[name].having("agent"), signal.SIGKILL)
     job.calm.set()
     job.ended.wait(3 * job.plan["node_timeout"])  # it goes on if the victim was empty
 
 
 def fetch_diaries(job: Driver) -> None:
-    """After the job: the nodes come back with their disks, and `ferry recover` runs if one had died."""
+    """After the job: dead nodes come back with their disks, or a drained one without, and `ferry recover` runs."""
     if any(event["kind"] == "power-off" and event["why"] == "crash" for event in job.events):
-        homes.restart_agents(job)
+        homes.restart_agents(job, empty=job.wiped)
         homes.recover(job)
     paths = [job.hosts[home].path(job.lab.directory / f"diary.{rank}") for rank, home in enumerate(job.plan["homes"])]
     job.note("diaries", texts=[path.read_bytes().hex() if path.exists() else "" for path in paths])
