@@ -1,5 +1,6 @@
 """What ends a job in place of the plain stop."""
 
+import itertools
 import signal
 import time
 from collections import Counter
@@ -160,7 +161,8 @@ def salvage(job):
 
 
 def _has_been_drained(job, name):
-    return any(e["kind"] == "command" and e.get("owned") and e["status"] == 0 and name in e["words"] for e in job.events)
+    drains = [e["words"] for e in job.events if e["kind"] == "command" and e.get("owned") and e["status"] == 0]
+    return any(name in itertools.takewhile(lambda word: word != "--to", words) for words in drains)
 
 
 def cut_and_recover(job):

@@ -32,7 +32,6 @@ def waves(rng: Random) -> dict:
         "per_node": rng.choice([3, 4, 6]),
         "features": [*_GROUPS["features"], *some(rng, "loud", "windows", "teams", chance=0.2)],
         "wrapper": rng.choice(["none", "none", "tee"]),
-        "language": rng.choice(["c", "c", "c", "fortran", "python"]),
         "epilogue": "cut",
         "actors": ["reclaimer", "wave_breaker", *some(rng, "group_mover", "meddler", "signaller", chance=0.3)],
     }
