@@ -41,14 +41,18 @@ class Waves(Checks):
             self.hold(141, end < self.launcher["end"], f"a group stayed parted {self.at(start)}")
 
     def check_diaries(self) -> None:
+        """A version beside the file counts only if ferry has pointed to it."""
+        said = self.all_words + "".join(command["errors"] for command in self.record.commands("recover"))
         for event in self.record.of("diaries"):
             for rank, text in enumerate(event["texts"]):
                 facts = self.record.facts[rank]
                 written = [int(line.split()[2], 16) for line in facts["V"] if line.startswith("entry ")]
-                found = [word for (word,) in struct.iter_unpack("<Q", bytes.fromhex(text))]
-                due = written[: int(facts["L"][-1]) + 1] if facts["L"] else []
-                holds = found[: len(due)] == due
-                self.hold(142, holds, f"rank {rank} had synced {len(due)} entries, and its home has {len(found)}")
+                count = int(facts["L"][-1]) + 1 if facts["L"] else 0
+                due = struct.pack(f"<{count}Q", *written[:count]).hex()
+                is_beside = f"diary.{rank}.ferry-" in said and any(other.startswith(due) for other in event["beside"][rank])
+                self.totals["synced files that came home under another name"] += is_beside and not text.startswith(due)
+                holds = text.startswith(due) or is_beside
+                self.hold(142, holds, f"rank {rank} had synced {count} entries, and its home has {len(text) // 16}")
 
     def check_loans(self) -> None:
         for event in self.record.of("loans settle"):
