@@ -28,13 +28,14 @@ _GROUPS = {
 @scenario
 def waves(rng: Random) -> dict:
     """Groups with local files in use leave in waves, and are struck or sent on errands between two of them"""
-    return _GROUPS | {
+    plan = _GROUPS | {
         "per_node": rng.choice([3, 4, 6]),
         "features": [*_GROUPS["features"], *some(rng, "loud", "windows", "teams", chance=0.2)],
         "wrapper": rng.choice(["none", "none", "tee"]),
         "epilogue": "cut",
         "actors": ["reclaimer", "wave_breaker", *some(rng, "group_mover", "meddler", "signaller", chance=0.3)],
     }
+    return plan | {"wrapper": "none"} if "signaller" in plan["actors"] else plan  # the signal would end a shell
 
 
 @scenario
