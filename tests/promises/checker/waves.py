@@ -30,11 +30,12 @@ class Waves(Checks):
         """When an order that has parted a group returns, the group is on one node."""
         homes = self.plan["homes"]
         for order in self.orders if not self.plan["parting"] and self.complete else []:
-            moves = [move for move in attempts(order) if move["outcome"] == "committed" and move["method"] == "waves"]
+            commits = [move for move in attempts(order) if move["outcome"] == "committed"]
+            moves = [move for move in commits if move["method"] == "waves"]
             if not moves or order["status"] or order["end"] > self.end:
                 continue
             for home in {homes[move["rank"]] for move in moves}:
-                ends = {m["rank"]: m["to"] for m in attempts(order) if m["outcome"] == "committed" and homes[m["rank"]] == home}
+                ends = {move["rank"]: move["to"] for move in commits if homes[move["rank"]] == home}
                 holds = len(ends) == homes.count(home) and len(set(ends.values())) == 1
                 self.hold(141, holds, f"{self.describe(order)} left the group of {home} on {ends}")
         for start, end in self.partings if self.complete and not self.plan["parting"] and not self.crashes else []:
@@ -49,7 +50,8 @@ class Waves(Checks):
                 written = [int(line.split()[2], 16) for line in facts["V"] if line.startswith("entry ")]
                 count = int(facts["L"][-1]) + 1 if facts["L"] else 0
                 due = struct.pack(f"<{count}Q", *written[:count]).hex()
-                is_beside = f"diary.{rank}.ferry-" in said and any(other.startswith(due) for other in event["beside"][rank])
+                named = event["beside"][rank] if f"diary.{rank}.ferry-" in said else []
+                is_beside = any(other.startswith(due) for other in named)
                 self.totals["synced files that came home under another name"] += is_beside and not text.startswith(due)
                 holds = text.startswith(due) or is_beside
                 self.hold(142, holds, f"rank {rank} had synced {count} entries, and its home has {len(text) // 16}")

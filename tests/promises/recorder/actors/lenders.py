@@ -13,7 +13,8 @@ from .common import await_log_line, duration, order_options, switch_off
 from .maintenance import add_machine
 
 # Each command names its node in a link on the head. The first prints the host that it finds in another.
-_BORROW = 'ln -s "$FERRY_NODE" /tmp/borrow.$$; until h=$(readlink /tmp/lent.$$); do sleep 0.05; done; echo $h; [ $h != none ]'
+_BORROW = """ln -s "$FERRY_NODE" /tmp/borrow.$$; until h=$(readlink /tmp/lent.$$); do sleep 0.05; done
+             echo $h; [ $h != none ]"""
 POOL_OPTIONS = ["--borrow-command", _BORROW, "--release-command", 'ln -s "$FERRY_NODE" /tmp/release.$$']
 
 
