@@ -30,25 +30,31 @@ class Waves(Checks):
         """When an order that has parted a group returns, the group is on one node."""
         homes = self.plan["homes"]
         for order in self.orders if not self.plan["parting"] and self.complete else []:
-            moves = [move for move in attempts(order) if move["outcome"] == "committed" and move["method"] == "waves"]
+            commits = [move for move in attempts(order) if move["outcome"] == "committed"]
+            moves = [move for move in commits if move["method"] == "waves"]
             if not moves or order["status"] or order["end"] > self.end:
                 continue
             for home in {homes[move["rank"]] for move in moves}:
-                ends = {m["rank"]: m["to"] for m in attempts(order) if m["outcome"] == "committed" and homes[m["rank"]] == home}
+                ends = {move["rank"]: move["to"] for move in commits if homes[move["rank"]] == home}
                 holds = len(ends) == homes.count(home) and len(set(ends.values())) == 1
                 self.hold(141, holds, f"{self.describe(order)} left the group of {home} on {ends}")
         for start, end in self.partings if self.complete and not self.plan["parting"] and not self.crashes else []:
             self.hold(141, end < self.launcher["end"], f"a group stayed parted {self.at(start)}")
 
     def check_diaries(self) -> None:
+        """A version beside the file counts only if ferry has pointed to it."""
+        said = self.all_words + "".join(command["errors"] for command in self.record.commands("recover"))
         for event in self.record.of("diaries"):
             for rank, text in enumerate(event["texts"]):
                 facts = self.record.facts[rank]
                 written = [int(line.split()[2], 16) for line in facts["V"] if line.startswith("entry ")]
-                found = [word for (word,) in struct.iter_unpack("<Q", bytes.fromhex(text))]
-                due = written[: int(facts["L"][-1]) + 1] if facts["L"] else []
-                holds = found[: len(due)] == due
-                self.hold(142, holds, f"rank {rank} had synced {len(due)} entries, and its home has {len(found)}")
+                count = int(facts["L"][-1]) + 1 if facts["L"] else 0
+                due = struct.pack(f"<{count}Q", *written[:count]).hex()
+                named = event["beside"][rank] if f"diary.{rank}.ferry-" in said else []
+                is_beside = any(other.startswith(due) for other in named)
+                self.totals["synced files that came home under another name"] += is_beside and not text.startswith(due)
+                holds = text.startswith(due) or is_beside
+                self.hold(142, holds, f"rank {rank} had synced {count} entries, and its home has {len(text) // 16}")
 
     def check_loans(self) -> None:
         for event in self.record.of("loans settle"):
