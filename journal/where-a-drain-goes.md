@@ -10,8 +10,55 @@ Waves must lose about 0.7 s: 0.15 s to send the first rank, ten freezes of 35 ms
 
 ## The result
 
-**These figures are of code that [was removed again](the-gate.md#the-remedy-for-the-three-seconds-was-removed), so today's default takes no gated waves.** The target of 1.0 s was missed even then: a user's drain lost 2.8 s, and root's 2.7 s. Old and new took turns, with default options, under which both take waves behind [the gate](the-gate.md).
-The host was busy in the first round, and far more so for the old commit: its CPUs waited 385 s for the host's, against 32 s, and under 1 s in the other rounds. So the first figures of each cell must not be compared.
+**The target of 1.0 s is missed: a user's drain loses 2.8 s, and root's 2.4 s.** Old and new took turns on a quiet host, with default options, under which the new commit takes waves behind [the gate](the-gate.md).
+
+| Seconds lost on `full` | 14f9e0fc | 192525a8 |
+|---|---|---|
+| Ordinary user | 9.46, 7.61, 8.61 (1.72 T); empty after 42 s | 2.85, 2.77, 2.74 (0.55 T); empty after 12.5 s |
+| Root | 4.46, 4.13, 4.19 (0.84 T) | 3.31, 2.38, 2.13 (0.47 T) |
+
+In root's worst drain the third wave had three ranks, which outran the link. It left 2.3 GB and stalled the job for 0.9 s. That size is chosen from the first wave's rate of writing, which reads too low on shared CPUs: 645 and 725 MB/s in two logs, against 1,100 later.
+This is the likely cause, and it is not mended.
+
+### Why the rough patch lost less
+
+The rough patch lost 1.5 to 1.9 s without a gate. Its column is root's drain of 1.48 s, and the other is made of the medians of a user's drains of 192525a8 and 478815cf. Other machines ran them, so the comparison is rough.
+
+| Seconds lost | The patch | Today | Why |
+|---|---|---|---|
+| Preparing all ranks | 0 | 0.42 | The patch gave each wave as an order, so a refusal could come halfway |
+| The first wave's chase | 0.28 | 0.38 | No core is free, so the job loses the time that the senders get |
+| Ten freezes | 0.86 | 1.23 | The patch trusted write tracking. With digests of all memory it lost 2.5 to 2.7 s in all |
+| Between and after the freezes | 0.34 | 0.74 | Not split up. In the one wave whose log was read, 40 ms were lost just after the commit, and 10 ms in the next second's chase |
+
+So most of the difference pays for exactness, and for a refusal before the first commit. The freezes alone exceed the target. These are their events, in ms from the start, as medians of three drains:
+
+| Wave | Flushed | Captured | Local files sent | Processes surveyed | Digests taken | State sent | Rebuilt | Ended |
+|---|---|---|---|---|---|---|---|---|
+| One rank | 4 | 28 | 29 | 57 | 47 | 76 | 87 | 90 |
+| Two ranks | 5 | 34 | 37 | 60 | 63 | 110 | 128 | 133 |
+
+The last pages wait for the survey of the node's processes. Then 10 MB take 20 ms, and 28 MB take 47, which is a fifth of the link's rate. The cause of that was not found, and it is the next thing to look at.
+Even a freeze with no pages to send would take 60 to 85 ms, so 0.20 T needs fewer waves or a capture that begins before the stop.
+
+### Small changes to the freeze
+
+478815cf has these behind switches, with `bench/freeze-trial`, and 3e11055c removed those that lost. The forms took turns on `full` as a user. Each line adds to the one that it names.
+
+| Form | Lost in freezes, s | Lost in all, s | Verdict |
+|---|---|---|---|
+| A: links close through the gate's exempt instruction | 1.26, 1.26, 1.28 | 3.08, 3.10, 2.74 | Kept. A flush takes 5 ms, where another machine showed 12 for c1d5a7d1. The whole loss shows no gain |
+| B: A, and the survey skips the kernel's threads | 1.25, 1.21, 1.20 | 2.73, 2.74, 2.62 | Kept, as one line. It gains 0.05 s at most, since the ranks' own mappings are the larger cost |
+| C: B, with no probe of the link if waves win even at the card's speed, and the survey on one thread | 1.40, 1.32, 1.44 | 2.73, 2.87, 2.88 | Removed. The survey takes 40 ms in place of 20 |
+| D: C, with the survey on four threads that are not pinned | 1.19, 1.14, 1.13 | 2.09, 2.56, 2.69 | Removed. It gains 0.07 s here, but would be slower on a node of 128 ranks |
+| E: D, with 4 scanning threads for each rank in place of 8 | 1.17, 1.24, 1.07 | 2.47, 2.80, 2.68 | Removed |
+
+It was a wrong guess that the probe (055fd50d skips it) is much of the preparation. The job had lost 0.33 to 0.53 s by the first chase with it, and 0.32 to 0.45 s without.
+A rough profile on a busy machine puts most of the preparation's CPU time into reads, which fits `smaps` and the surveys of processes at both ends.
+
+### The first remedy for the gate
+
+These figures are of code that [was replaced](the-gate.md#the-remedy-for-the-three-seconds-was-removed). The host was busy in the first round, and far more so for the old commit: its CPUs waited 385 s for the host's, against 32 s, and under 1 s in the other rounds. So the first figures of each cell must not be compared.
 
 | Seconds lost | 14f9e0fc | 99e9004e |
 |---|---|---|
@@ -113,6 +160,7 @@ And memory sets its pace: its steps were 0.67 to 0.96 s in different jobs, and t
 ## What stands in the way
 
 - The forecast does not count a program's own calls that stop at the gate. The generator's moving ranks make almost none, so that cost has not been measured.
+- Only three drains were timed for each row, where the target asks for five.
 - The first wave could be a plain copy, which would lose 0.4 s in place of 0.6 (computed). It would stall the job for that long, and commit before the rate of writing is known.
 - The preparation should work on all CPUs at the same instant, as the senders do, or open no streams for ranks that will go in waves.
 - A freeze has 40 ms of capture, rebuilding and commit, which are many steps of 1 to 5 ms. So 35 ms are out of reach even with free digests.
