@@ -64,6 +64,8 @@ A directory that stayed was still a wrong answer: a moved rank read the spare's 
 | The library notes the first thing that root's moved process opens on each mount. A directory that has stayed is a mount, so its use is named, with status 125 | `returns/moved-root-reads-spares-service`. The notes of neighbours would not do, since they miss a rank that has changed into the directory |
 | A directory stays if it needs over half of the spare's free room | The large spool no longer bars the drain. That became safe only once a use was named |
 
+The first change had a cost, which a second reader (a model) found: the ranks kept the old socket of a service that had started again, and could no longer connect. A socket is now mounted anew, like a replaced file (`returns/service-restarts-beside-roots-job`).
+
 A rank that is back on its first node sees the right directory, so its notes from then on do not count. If it moves away once more, they do, and the job gets a needless 125.
 A static program and a mere `stat` leave no note. A mark of fanotify on that mount in each rank would see the first, and was not tried.
 
