@@ -100,3 +100,8 @@ A planted bug that let the root place part of a drain was not caught: the ranks 
 
 A crowded node used to move ranks only to a node below its share, and after a storm there is none. It now moves a group to any node that then has fewer ranks than it had itself.
 Each such move lowers the sum of the squares of the loads, so ranks do not go to and fro.
+
+## A second wait among a few drains
+
+A node that had waited in vain for a snapshot was made to wait again for the freeze. A second reader (a model) saw that one of two or three drains could then lose 16 s to a straggler, where it had lost 8 s. Such a node goes on alone again.
+A silent root may still hold a single drain for 8 s, in place of as long as it has worked. In two rough trials with a stopped root, another took over within 4 s, and the wait for the freeze ended at once.

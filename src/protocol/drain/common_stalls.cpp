@@ -48,7 +48,8 @@ bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {
   if (now < end_of_wait(latest)) return false;
   timed_out_ = has_waited;
   question_.reset();
-  ready_ = granted_ = std::max(stall, all_snapshots);
+  // One of a few drains waits in vain only once, so that a straggler costs it one bounded wait.
+  ready_ = granted_ = heard_ == Company::few ? all_stalls : std::max(stall, all_snapshots);
   return true;
 }
 

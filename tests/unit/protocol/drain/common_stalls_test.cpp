@@ -30,6 +30,14 @@ TEST(CommonStalls, WaitsForTheFreezeAfterItHasGivenUpOnTheSnapshots) {
   EXPECT_FALSE(stalls.may_begin(all_stalls, never, Instant(1h)));
 }
 
+TEST(CommonStalls, OneOfAFewDrainsWaitsInVainOnlyOnce) {
+  CommonStalls stalls{Instant()};
+  EXPECT_FALSE(stalls.may_begin(1, never, Instant(10s)));
+  stalls.on_answer(1, StallReadiness::some_are_not_ready);
+  EXPECT_TRUE(stalls.may_begin(1, never, Instant(18s)));
+  EXPECT_TRUE(stalls.may_begin(all_stalls, never, Instant(18s)));
+}
+
 TEST(CommonStalls, TakesPartAgainAfterItHasWaitedForRoom) {
   CommonStalls stalls{Instant()};
   stalls.stand_aside(Instant(1h));
