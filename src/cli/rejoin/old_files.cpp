@@ -138,9 +138,10 @@ Result<> set_aside_in(const image::local::WalkRules& rules, const OldFilesOrder&
     }
   }
   if (count > 0) say("{} old files are now in {}", count, aside);
-  if (older.paths.empty()) return {};
-  say("older files that the script has changed or removed will go to {}",
-      local::aside_directory(root, order.job));
+  if (!older.paths.empty()) {
+    say("older files that the script has changed or removed will go to {}",
+        local::aside_directory(root, order.job));
+  }
   return local::list_older_files(root, order.job, older);
 }
 

@@ -43,7 +43,12 @@ Result<> move_aside(const std::string& root, const std::string& path, const std:
   return {};
 }
 
+// A list from earlier in the job must not be compared with another role's store.
 Result<> list_older_files(const std::string& root, std::uint64_t job, const OlderFiles& files) {
+  if (files.paths.empty()) {
+    if (unlink(older_list_path(root, job).c_str()) == 0) rmdir(aside_directory(root, job).c_str());
+    return {};
+  }
   mkdir(aside_directory(root, job).c_str(), S_IRWXU);
   const Fd list = FERRY_TRY(open_file(older_list_path(root, job), O_WRONLY | O_CREAT | O_TRUNC));
   return write_all(list.get(), encode(files));

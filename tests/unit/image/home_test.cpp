@@ -9,6 +9,7 @@
 
 #include "image/home/update.h"
 #include "image/local/changes.h"
+#include "image/local/older_files.h"
 
 namespace ferry::image::home {
 namespace {
@@ -561,6 +562,15 @@ void link_equal_files_at_random(const fs::path& root, std::mt19937& random, unsi
     if (choice >= 9 && std::ofstream(from) << random() % 2 << std::flush)
       fs::last_write_time(from, fs::file_time_type(std::chrono::seconds(random() % 2) - 1500000h));
   }
+}
+
+TEST_F(Home, ANodeThatComesAgainForAnotherRoleKeepsItsOlderFiles) {
+  std::ofstream(home_ / "older") << "input";
+  const Tree before = tree_of(home_);
+  ASSERT_TRUE(local::list_older_files(home_, 1, {Duration::max(), {"older"}}));
+  ASSERT_TRUE(local::list_older_files(home_, 1, {}));
+  ASSERT_TRUE(local::set_superseded_files_aside({top_ / "store", {.job = 1, .root = home_}}));
+  EXPECT_EQ(tree_of(home_), before);
 }
 
 // The first rank leaves with a duplicate. The second works on, leaves too, and works again.
