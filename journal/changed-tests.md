@@ -266,6 +266,8 @@ A second reader (a model), who wrote none of these changes, read them between f9
 | `test_a_dry_run_finds_that_the_destination_has_no_home_directory` | Split in two | The same refusal, where the parent directory cannot be listed. The old set-up now moves, and its files are checked |
 | `test_a_machine_with_one_node_warns` | Renamed. The move is refused until `--accept numa-nodes` | Stricter: the old assertions follow the refusal |
 | `test_a_fault_during_mpi_init_that_heals_in_time_costs_only_time` | It strikes only after every node has reported | The test was wrong: it waited for a state that such a node never has, and so never healed the fault. Limits and assertions are the same |
+| `returns/database-beside-roots-job` | The rank reads the service's file only when it is back on its first node | The old test demanded a wrong answer: the spare's file, with status 0. The new one keeps the workload, looks into the store to see that the directory has stayed, and adds a move. `returns/moved-root-reads-spares-service` has the old read, and demands the right file or 125. Judged by another reader (a model), who ran both |
+| `test_a_node_that_comes_again_between_runs_shows_no_old_files[True]` | No longer expected to fail | Stricter: it also has a changed file, an untouched one and a directory. Judged by that other reader |
 
 ### Weaker
 

@@ -17,8 +17,16 @@ Not all did. What is open is among the [known issues](../docs/known-issues.md).
 | Open | No part has ended | 0 |
 | All | | 100 |
 
-A file that is only named does not come home. [The remedies](remedies-for-file-limits.md) that a second reader had named for the limits have been tried, except the one for F73. Another second reader then found parts of F25, F65, F73, F88 and F100 for which no attempt had failed. All but that of F73 have since been fixed or tried.
+A file that is only named does not come home. [The remedies](remedies-for-file-limits.md) that a second reader had named for the limits have been tried, except the one for F73. Another second reader then found parts of F25, F65, F73, F88 and F100 for which no attempt had failed. All but those of F25 and F73 have since been fixed or tried.
 The fixes also brought new bugs. One is open: [a removal whose time is not known gives a false 125](ties.md#a-removal-and-a-write-of-the-same-contents-at-home). Another, that a job of root's read [a neighbouring directory of the spare's](roots-of-root.md#a-service-beside-the-job), is fixed, and named with status 125 for a large one that looks like a service's.
+
+A second reader (a model) judged the limits that came with those fixes, by reading.
+
+| Limit | Does the proof hold? |
+|---|---|
+| [A quiet service beside root's job](roots-of-root.md#a-quiet-service) | Yes. It leaves the same traces as staged input, and the attempt lost the only copy of that input |
+| [A node's own old files](borrowed-machines.md#older-files) | Yes. To another role they are the machine's own files, which no run of that role has removed. A file from `scp` has the owner and the times of one of the script's |
+| [A large service's directory](roots-of-root.md#right-or-loud) | The 125 holds, since carrying the directory barred a drain, and a running database has no consistent copy. The unnoticed `stat` and static program do not: nothing was tried, so they are a known issue |
 
 ## The rows
 
@@ -50,7 +58,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F22 | A job of root's left behind another user's file that it had rewritten | **Refused.** | `returns/root-rewrites-strangers-file` | [roots-of-root](roots-of-root.md) | |
 | F23 | Files behind a directory that cannot be listed stayed behind | **Partly, the rest a limit.** Fixed if a rank has opened them through the C library, or a variable or argument names them | `returns/directory-behind-unlistable-one`, `returns/input-behind-unlistable-directory`, `returns/input-read-behind-unlistable-directory` | [directory-behind-unlistable-one](bugs/directory-behind-unlistable-one.md) | Yes, by reading. The kernel gives a user neither a listing nor a watch |
 | F24 | Root's result stayed in silence on a disk that only the spare has | **Fixed by naming it.** It comes home only from a directory above the working directory. Elsewhere it is named, with status 125 | `returns/roots-result-on-unrelated-disk-of-spare`, `returns/roots-result-on-disk-of-second-spare` | [roots-of-root](roots-of-root.md) | |
-| F25 | A result stayed in silence in a spare's bare mount point | **Partly, the rest a limit.** Root's stays and is named, with status 125, and a user's write fails. Where no trial store can be made, the user's new files on that mount are named. Those behind a directory that cannot be listed, and a static program's in the moment of a new mount, are a limit | `returns/roots-result-under-first-nodes-mount`, `returns/users-result-under-first-nodes-mount`, `returns/users-result-deep-under-first-nodes-mount`, `returns/renamed-result-under-first-nodes-mount`, `returns/later-result-under-first-nodes-mount` | [closed-view](closed-view.md), [remedies](remedies-for-file-limits.md) | The moment of a new mount: yes, since private mounts failed an ordinary job. The directory that cannot be listed: not yet |
+| F25 | A result stayed in silence in a spare's bare mount point | **Partly open.** Root's stays and is named, with status 125, and a user's write fails. Where no trial store can be made, the user's new files on that mount are named. A static program's in the moment of a new mount are a limit, and those behind a directory that cannot be listed are open | `returns/roots-result-under-first-nodes-mount`, `returns/users-result-under-first-nodes-mount`, `returns/users-result-deep-under-first-nodes-mount`, `returns/renamed-result-under-first-nodes-mount`, `returns/later-result-under-first-nodes-mount` | [closed-view](closed-view.md), [remedies](remedies-for-file-limits.md) | The moment of a new mount: yes, since private mounts failed an ordinary job. The directory that cannot be listed: no. A note for each file worked, and one for each directory was not built |
 | F26 | Root's `drain --here` missed other users' stores from before a boot, or of 0.2.0 | **Fixed.** The part about 0.2.0 has no test | `returns/drain-here-after-a-boot` | [drain-here-beside-waiting-store](bugs/drain-here-beside-waiting-store.md) | |
 | F27 | `ferry recover` kept no copy for a node that was about to be reclaimed | **Fixed.** | `returns/recover-to-reclaimed-node` | [only-copy-sent-to-doomed-node](bugs/only-copy-sent-to-doomed-node.md) | |
 | F28 | A drain missed a disk that was mounted during the job and then made read-only | **Fixed.** | `returns/late-disk-made-read-only` | [drain-of-read-only-disk](bugs/drain-of-read-only-disk.md) | |
@@ -125,4 +133,4 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F97 | An outsider first opens a rank's file on a server after the move | **Limit.** It was one before | `test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client` | [file-servers](file-servers.md) | Only [earlier](limits-checked.md), with a remedy that nobody has tried |
 | F98 | A process outside the job gets a lock that is changing hosts | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
 | F99 | A first node that returns after the job shows outdated files to other programs | **Limit.** It was one before | None | [silent-first-node](silent-first-node.md) | Yes. Nothing of ferry's runs on a node that has just booted |
-| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Partly, the rest a limit.** Finished files reach the first node within seconds. That delay, a node that nothing reaches, and [some files that wait for the return](../docs/reference/early-copies.md#what-waits-for-the-end-of-the-job) are a limit. For an old file with several names two attempts failed | `home/script-saves-checkpoint`, `home/script-follows-log`, `home/script-saves-sparse-checkpoint`, `home/script-saves-linked-checkpoint`, `home/script-saves-reserved-checkpoint` | [early-copies](early-copies.md), [remedies](remedies-for-file-limits.md) | The delay and a node that nothing reaches: yes. The two attempts: not yet |
+| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Partly, the rest a limit.** Finished files reach the first node within seconds. That delay, a node that nothing reaches, and [some files that wait for the return](../docs/reference/early-copies.md#what-waits-for-the-end-of-the-job) are a limit. For an old file with several names two attempts failed | `home/script-saves-checkpoint`, `home/script-follows-log`, `home/script-saves-sparse-checkpoint`, `home/script-saves-linked-checkpoint`, `home/script-saves-reserved-checkpoint` | [early-copies](early-copies.md), [remedies](remedies-for-file-limits.md) | The delay and a node that nothing reaches: yes. An old file with several names: yes, by reading the two attempts, which split a link or lost a line. To rewrite it in place and link its new names was not tried |
