@@ -268,6 +268,8 @@ A second reader (a model), who wrote none of these changes, read them between f9
 | `test_a_fault_during_mpi_init_that_heals_in_time_costs_only_time` | It strikes only after every node has reported | The test was wrong: it waited for a state that such a node never has, and so never healed the fault. Limits and assertions are the same |
 | The judge of `returns/generated` (a7c2bf3f) | An old version need not remain if each of its names was removed or overwritten by one side | The judge was wrong. The reader ran seeds 4080 and 4085 and followed their steps: in each, the rank removes one name and the script gives up the other. A version that keeps any name must still remain |
 | `test_an_unfit_container_runs_as_written_and_is_named[option]` (7cc6f961) | The refusal names the open image, and not the namespace | The same refusal, and the launcher must still name `--uts`. The other case still asks for the namespace |
+| `returns/database-beside-roots-job` | The rank reads the service's file only when it is back on its first node | The old test demanded a wrong answer: the spare's file, with status 0. The new one keeps the workload, looks into the store to see that the directory has stayed, and adds a move. `returns/moved-root-reads-spares-service` has the old read, and demands the right file or 125. Judged by another reader (a model), who ran both |
+| `test_a_node_that_comes_again_between_runs_shows_no_old_files[True]` | No longer expected to fail | Stricter: it also has a changed file, an untouched one and a directory. Judged by that other reader |
 
 ### Weaker
 
