@@ -12,8 +12,8 @@ Not all did. What is open is among the [known issues](../docs/known-issues.md).
 | Fixed by naming it | Nothing is lost or hangs in silence any more, but the status is not 0 and the user must act | 8 |
 | Refused | ferry declines by name, before the commit or the launch | 8 |
 | Limit | The fault stays, and the journal says why | 16 |
-| Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 28 |
-| Partly open | A part has ended, and a part has none of the three ends | 6 |
+| Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 27 |
+| Partly open | A part has ended, and a part has none of the three ends | 7 |
 | Open | No part has ended | 0 |
 | All | | 100 |
 
