@@ -8,12 +8,12 @@ Not all did. What is open is among the [known issues](../docs/known-issues.md).
 
 | End | Meaning | Rows |
 |---|---|---|
-| Fixed | The fault is gone | 34 |
+| Fixed | The fault is gone | 35 |
 | Fixed by naming it | Nothing is lost or hangs in silence any more, but the status is not 0 and the user must act | 8 |
 | Refused | ferry declines by name, before the commit or the launch | 8 |
 | Limit | The fault stays, and the journal says why | 16 |
-| Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 27 |
-| Partly open | A part has ended, and a part has none of the three ends | 7 |
+| Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 30 |
+| Partly open | A part has ended, and a part has none of the three ends | 3 |
 | Open | No part has ended | 0 |
 | All | | 100 |
 
