@@ -78,7 +78,7 @@ The step now asks for the number there too, if all nodes have the same. With `--
 
 ## The trials of this code on a real GPU
 
-None has run yet, since no machine with a GPU could be had. Three later requests for one, in the course of an hour, failed too.
+None has run yet, since no machine with a GPU could be had. Four later requests for one, in the course of 70 minutes, failed too.
 Of the trials, only the child process and the device pointers can be rehearsed on the stand-in, where they pass. The stencil and the frameworks need CUDA's runtime, so those trials may have faults of their own.
 
 So the part is off unless the job has `FERRY_MOVE_GPUS=1`. The signs of managed memory, IPC and MPS in `src/image/gpu/signs.cpp`,
