@@ -57,3 +57,18 @@ The long tail is 15 s. These are the shares of the CPUs until 90% of the 49 were
 
 So what stands in the way of many drains is how they coordinate, and not the CPUs or the disks. What stands in the way of one drain on a fast link is [measured on one machine](where-a-drain-goes.md).
 We had guessed that the slowest link would be the tail. The node with the slowest raw copy was only fifth from last, since the links' speeds changed between the two copies.
+
+## Since then
+
+Drains by command now [wait for each other](many-at-once.md). The run above has not been repeated. This is where the time went when one command drained 100 machines of one core, with 18 ranks of 1 MB each, in two jobs.
+
+| Seconds after the command | One node, in the median of eight | Half of 100 | 90% | The last |
+|---|---|---|---|---|
+| Placed | 0.2 | | | 5.9; 6.8 |
+| Ready to freeze | 2.4 | 7.7; 8.8 | 9.6; 10.6 | 14.6; 13.7 |
+| Frozen | 2.4 | 14.6; 13.7 | 14.7; 13.8 | 14.9; 13.9 |
+| The freeze's own length | 1.4 | 2.0; 1.5 | 2.5; 2.1 | 3.8; 3.2 |
+| Drained | 4.2 | | | 18.5; 17.0 |
+| The command returns | 4.3 | | | 26.9; 25.1 |
+
+The ranks run until they are frozen, and all freeze within 0.4 s. So the stall is now the tail: the freeze of the slowest machines. Each node still plans its twins as if it were the only one.
