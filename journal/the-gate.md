@@ -148,8 +148,10 @@ The return to the home CPU now blocks `SIGSYS` too. The first remedy had feared 
 One narrow difference remains. If the gate opens within the microseconds of a return, a handler that it had put off runs with the single CPU as its affinity.
 
 In turns on `full`, an ordinary user's drain lost 3.72, 3.33 and 2.81 s with 99e9004e, and 2.95, 2.68 and 2.95 s with c1d5a7d1. The host was busy in the first two runs of the former, so the two count as equal.
+With the service thread followed again, its unit test fails. With `SIGSYS` unblocked in it as well, `test_a_blocked_sigsys_stays_pending_until_the_program_takes_it` fails.
 
 ## A lookup that a rename elsewhere spoils
 
 A second reader (a model) saw the gate hold one call in 200 on a path in `/sys`, on a busy machine. That ended the waves, and cost only time. `openat2` with `RESOLVE_IN_ROOT` fails with `EAGAIN` at a `..`
 if anything on the host is renamed or mounted meanwhile, and the gate took each failure for a local path. It now tries up to 100 times.
+The cause is inferred. `LetsAPathWithDotsPassWhileAnotherFileIsRenamed` also passed in its one run without the repeats, so it does not prove the remedy.

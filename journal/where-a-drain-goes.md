@@ -20,6 +20,18 @@ Waves must lose about 0.7 s: 0.15 s to send the first rank, ten freezes of 35 ms
 In root's worst drain the third wave had three ranks, which outran the link. It left 2.3 GB and stalled the job for 0.9 s. That size is chosen from the first wave's rate of writing, which reads too low on shared CPUs: 645 and 725 MB/s in two logs, against 1,100 later.
 This is the likely cause, and it is not mended.
 
+On a second quiet machine, 192525a8 took turns with the baseline 9d1826e. All these drains are an ordinary user's.
+
+| Seconds lost | Runs | Median | Target | What stands in the way |
+|---|---|---|---|---|
+| `full`, 9d1826e | 6.13, 5.77, 5.77 | 1.15 T | | |
+| `full`, default | 3.27, 2.09, 2.46 | 0.49 T; 0.55 T with the three above | 0.20 T | The next section has the parts |
+| `full`, stop-and-copy | 7.83, 6.03, 5.99 | 1.20 T | 1.08 T | The stall is 5.6 s for the wire's 5.02, and 0.4 s are lost outside it. The worst run was not explained |
+| `full-fast`, default, which took waves | 1.98, 2.47, 2.18 | 1.74 T | 0.65 T | The preparation and the first wave cost 0.8 s on `full`, which is all of this target, and do not depend on the link |
+| `full-fast`, stop-and-copy | 2.07, 2.32, 2.18 | 1.74 T | | |
+
+On both rows the default lost no more than the plain copy, by the medians. Pre-copy and replay were not forced. `full-ocean`, `full-lammps` and root's `full-fast` were not timed at this commit, so [their older runs](#other-rows) stand.
+
 ### Why the rough patch lost less
 
 The rough patch lost 1.5 to 1.9 s without a gate. Its column is root's drain of 1.48 s, and the other is made of the medians of a user's drains of 192525a8 and 478815cf. Other machines ran them, so the comparison is rough.
@@ -160,7 +172,7 @@ And memory sets its pace: its steps were 0.67 to 0.96 s in different jobs, and t
 ## What stands in the way
 
 - The forecast does not count a program's own calls that stop at the gate. The generator's moving ranks make almost none, so that cost has not been measured.
-- Only three drains were timed for each row, where the target asks for five.
+- Most rows have three drains, where the target asks for five.
 - The first wave could be a plain copy, which would lose 0.4 s in place of 0.6 (computed). It would stall the job for that long, and commit before the rate of writing is known.
 - The preparation should work on all CPUs at the same instant, as the senders do, or open no streams for ranks that will go in waves.
 - A freeze has 40 ms of capture, rebuilding and commit, which are many steps of 1 to 5 ms. So 35 ms are out of reach even with free digests.
