@@ -97,3 +97,6 @@ All jobs ran one program under Open MPI 4, on one machine. Most drains moved one
 ## The other long checks
 
 `make site`, cut to 4 users and 30 takes, passed on ff47125e beside the drains. All 14 scripts ended as they do under `sbatch`.
+
+`make nine-days`, cut to six minutes, passed on cee3621b. It had 26 reclaims, 16 reboots, a roll of six nodes, a slow node and a killed launcher. All 286 rounds of LAMMPS equalled `mpirun`'s, and every level held.
+Neither ran in its full length. The test of the stuck group passed on 2f6a4851 and on cee3621b.
