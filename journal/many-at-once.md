@@ -84,11 +84,12 @@ With either code the command returned 7 to 8 s after the last node was drained, 
 |---|---|---|---|
 | 4 | 4 | 2 | 16 drains in 28 s, and then all nodes of one job in 6 s. Every job ended right, and the pool was whole |
 | 100 | 2 | 20 | **21 of the first 45 drains failed**, and the run ended. The cores were far too few: in the one that we read, an inspection took 18 s, and the destination was silent for 8 s |
-| 1 | 30 | 20 | **One command for all nodes left up to 4 of them undrained**, in three runs of three. The code from before these changes did the same in two of two |
+| 1 | 30 | 20 | **One command for all nodes left some of them undrained**, in three runs of three. The code from before these changes did the same in two of two |
 
 The last row is a bug. Several drains are sent to the same borrowed machine, probably because each new root knows nothing of the last one's promises, and all but one are refused for lack of a slot.
 `DrainTask::waits_for_machine` takes any refusal as a sign that another machine would be of no use either. So a drain that has lost such a race gives up once no slot is free, and its ranks run on where they are.
-A refusal for lack of a slot should not count there. Drains with a deadline do not give up, by the code.
+A trial in which a refusal with `RetryPolicy::free_slot` does not count there replaced all 30 nodes in 13 to 15 s, in three runs of three. But three more runs, side by side on the same cores, had not ended after 80 s, and their logs were not kept. The trial has no test, and is not in the code.
+Drains with a deadline do not give up, by the code.
 
 ## A command that does not return
 
