@@ -180,3 +180,9 @@ Such a descriptor was already skipped while the list was made. It now is when it
 `test_a_fault_during_mpi_init_that_heals_in_time_costs_only_time[mute-2]` failed once. Its logs show that the node was muted after it had found its parent, and before the root had answered.
 The job was stopped 30 s after its start, which is the limit for a node that has never reported. The status calls such a node "starting", and the test waited for "lost", so it never healed the fault.
 It now waits until every node has reported before it strikes. Its limits and assertions are as before.
+
+## Messages that land while the receiver has no CPU
+
+`mpi/strided-receives-copy-all` failed once, with 120 MiB more where 32 are allowed. With twelve copies on eight CPUs it failed 4 of 168 runs, and as often with 0.3.0.
+All of its 64 messages were under way at once. While the program's thread waits for a CPU, the service thread lands them, and the manual says that each then holds its size until the program next polls.
+The test now has four under way, and still keeps all 64 requests until its end, which is what the fault needed. Its limit is as before. It passed 168 of 168 runs under that load.

@@ -38,6 +38,8 @@ Later, two runs in a row on a quiet machine failed four and two of about 4,500 t
 That is about three quarters of those CPUs on average, and the load reached 185 in bursts. Each such failure had a cause of its own, and was mended. But all were races that only a starved process loses, and more of them must be expected.
 
 So the compiling stages now run first, on half of the CPUs each, and the tests then have the whole machine. The wide queue has 0.75 places for each CPU, and the other admits loads of 0.35. No test's limit has changed.
+In one run of that, `jobs` took 1,069 s and 315 CPU-minutes, the load was 36 to 101, and one test failed. So the lower limit had admitted nearly as much as before: the listed times were of starved tests, whose loads look small.
+The list now has that run's times, and the limit is 0.3.
 This gives up the goal of 15 minutes, which 510 CPU-minutes on 32 cores could not meet in any order.
 
 ## What went wrong

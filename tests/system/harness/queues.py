@@ -17,7 +17,7 @@ from .paths import BUILD, SOURCE
 WAITING_LOAD_MAX = 0.25
 # These are for each CPU. The loads are means, and so leave room for bursts.
 WAITING_PLACES = 0.75
-BUSY_LOAD = 0.35
+BUSY_LOAD = 0.3
 # A test needs most CPU as it begins, so no two begin together.
 SECONDS_BETWEEN_STARTS = 0.05
 
