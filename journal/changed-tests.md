@@ -277,9 +277,9 @@ A second reader (a model), who wrote none of these changes, read them between f9
 |---|---|
 | `state/alarm-goes-to-worker` | An alarm that comes before every worker has run again after a freeze. The old test was right, and ferry has that fault. It is a known issue, which the open case `state/quick-alarm-goes-to-worker` now shows |
 
-### The audit's own checks, and three more
+### The audit's own checks, and four more
 
-Another reader (a model), who wrote none of these, judged them by reading.
+Another reader (a model), who wrote none of these, judged all but the last by reading. A second reader (a model) judged the last, and ran it.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -290,3 +290,4 @@ Another reader (a model), who wrote none of these, judged them by reading.
 | `WaitsForOtherNodesOnlyAsLongAsItHasWorked` | The root now answers | The same bound. A root that stays silent has a test of its own |
 | `test_with_no_kill_only_the_node_of_the_script_must_stay_on` | The first answer of `sacct` is empty | Stricter |
 | `ClosedGate.LetsAPathWithDotsPassWhileAnotherFileIsRenamed` | New | It also passed without the repeated lookup, so that fix has no test that fails without it |
+| `mpi/strided-receives-copy-all` (ba192d71) | Four messages are under way at once, and not 64. All 64 requests still last until the end, and the limit is the same | The old test was wrong by the manual, which lets each receive hold its message until the program next polls. With a receiver that sleeps, the old one took 256 MiB more, and the new one takes 16 or 17. The new one is as strict about the original fault: with that `madvise` made to do nothing, it failed 3 of 3 runs with 256 MiB more, and unchanged it passed 3 of 3. But it is narrower. It no longer holds that a receiver which waits in `MPI_Waitall` stays under the limit while 64 messages arrive, so it would miss a ferry that lands all it can before it unpacks any. Judged by a second reader (a model), who did not repeat the runs under load |
