@@ -52,3 +52,17 @@ The gate also held a call now and then that should pass: `readlink` of a path wi
 - Waves on nodes with boot ids of their own, since the records are then on FUSE, whose paths the gate holds. Waves of Fortran or Python programs.
 - Most older scenarios ran with one seed only, and 116 of them not on 4273615b.
 - `halfway` and `waves` were changed during the audit, so their earlier seeds now give other jobs.
+
+## Again after the last fixes
+
+On d1c81562, 54 jobs of 13 scenarios ran from seed 410000, with 223 drains, 430 faults and 4.2 million messages. 194 of their 523 moves were in waves. The scenarios were those of waves, the fabric, bundles, GPUs, borrowed machines, `ferry sbatch` and the return of files.
+No message or result was lost or changed, and the checker caught all 71 forged records. Four jobs broke a promise.
+
+| Promise | Job | What happened |
+|---|---|---|
+| P146 | `borrowers` with the seeds 410028 and 410041 | One command drained two nodes, and one of the two borrowed machines died. That node's drain exited 1 and asked for no other machine, and its ranks ran on. This looks like [the drain that gives up after a lost race](many-at-once.md#a-shared-pool) |
+| P11 | `--seed 410018 homecoming` | The job exited 125, because a version that kept its name on the first node was not the job's. It was not traced |
+| P8 | `--seed 410014 waves` | A move took 77 control messages for 11 channels |
+
+Beside that, all 62 tests of `make applications` ran on the same commit, twelve at once, and 60 passed. In two runs of NWChem, one drain each said that its node must stay on for "a job of yours under another group, or in another container".
+The tests shared one pid namespace, so that was probably another test's job. This was not traced.
