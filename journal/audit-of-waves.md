@@ -65,4 +65,4 @@ No message or result was lost or changed, and the checker caught all 71 forged r
 | P8 | `--seed 410014 waves` | A move took 77 control messages for 11 channels |
 
 Beside that, all 62 tests of `make applications` ran on the same commit, twelve at once, and 60 passed. In two runs of NWChem, one drain each said that its node must stay on for "a job of yours under another group, or in another container".
-The tests shared one pid namespace, so that was probably another test's job. This was not traced.
+We first blamed another test's job, but that sign is an abstract socket, which only the host's own network shows. `find_host_duties` reads the marks in `/proc` first and the sockets afterwards, so a duty that begins between the two looks unreadable. That this was the cause is inferred.
