@@ -186,3 +186,9 @@ It now waits until every node has reported before it strikes. Its limits and ass
 `mpi/strided-receives-copy-all` failed once, with 120 MiB more where 32 are allowed. With twelve copies on eight CPUs it failed 4 of 168 runs, and as often with 0.3.0.
 All of its 64 messages were under way at once. While the program's thread waits for a CPU, the service thread lands them, and the manual says that each then holds its size until the program next polls.
 The test now has four under way, and still keeps all 64 requests until its end, which is what the fault needed. Its limit is as before. It passed 168 of 168 runs under that load.
+
+## Two threads that make windows under MPICH
+
+`test_the_calls_do_what_the_standard_says[mpich-abi]` failed once, with an assertion inside MPICH 5.0.2's `MPI_Win_free`. Its program did that in 3 of 679 further runs.
+The fault is MPICH's. Under its own `mpiexec`, without ferry, a program in which two threads each make and free 300 windows failed 304 of 311 runs, 144 of them with that assertion.
+That part of the test now runs only under the other MPIs. No second reader has judged this change.
