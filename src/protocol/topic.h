@@ -6,7 +6,7 @@
 namespace ferry::protocol {
 
 // Goes up with every change to a message between processes.
-constexpr std::uint32_t wire_version = 62;
+constexpr std::uint32_t wire_version = 63;
 
 // Which conversation a control message belongs to. Each has its own variant of messages.
 enum class Topic : std::uint8_t {
