@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(ferry VERSION 0.4.0 LANGUAGES C CXX ASM)
+project(ferry VERSION 0.5.0 LANGUAGES C CXX ASM)
 
 option(FERRY_BUILD_EXAMPLES "Build the examples and the benchmarks" ON)
 option(FERRY_BUILD_TESTS "Build the tests" ON)

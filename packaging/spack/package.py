@@ -1,6 +1,6 @@
 """Copy this into a Spack repository as packages/ferry/package.py. Then, in ferry's source directory:
 
-    spack dev-build ferry@0.4.0 target=x86_64
+    spack dev-build ferry@0.5.0 target=x86_64
 
 The plain target lets ranks move between nodes with different CPUs.
 """
@@ -18,7 +18,7 @@ class Ferry(CMakePackage):
 
     has_code = False  # there is no archive to fetch: it is built from a checkout
 
-    version("0.4.0")
+    version("0.5.0")
 
     requires("platform=linux target=x86_64:")
     conflicts("%gcc@:11", msg="ferry needs C++20 as GCC 12 has it")
