@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.other_mpis import PACKAGES, OtherMpi
+from harness.other_mpis import FROM_CONDA, PACKAGES, OtherMpi
 from harness.paths import BUILD, logs_of_failure
 
 HERE = Path(__file__).parent
@@ -52,8 +52,11 @@ def test_every_open_bug_has_a_case():
 def test_case(case):
     if os.geteuid() != 0:
         pytest.skip("a case's namespaces need root")
+    for name in FROM_CONDA:
+        if name in (HERE / f"cases/{case}.sh").read_text():
+            OtherMpi(None, name)
     place = logs_of_failure(case)
-    settings = {"FERRY": str(BUILD / "bin/ferry"), "VERBOSE": "1", "KEEP": str(place)}
+    settings = {"FERRY": str(BUILD / "bin/ferry"), "FERRY_BUILD": str(BUILD), "VERBOSE": "1", "KEEP": str(place)}
     run = subprocess.run([HERE / "run", case], capture_output=True, text=True, errors="replace",
                          env=os.environ | settings)
     print(run.stdout, run.stderr)

@@ -1,8 +1,8 @@
 # NO DRAIN: under Intel MPI with I_MPI_COMPATIBILITY=4, which allows one buffer for both, a short MPI_Reduce hangs for good after 64 steps.
 # Rule: the job gives the sums, as under Intel's mpiexec and under release 0.3.0.
-# Promise: R157 and R151. R158 would at least demand a stop with 125.
 # Cause: has_valid_buffers sends only the root to the library, before the call is counted (src/rank/mpi/collective_calls/reduction.cpp:49).
 # So the others reach 128 calls first, and their hidden MPI_Allgather meets the root's barrier. FERRY_LIBRARY_COLLECTIVES=1 does not help.
+# SECONDS: 300
 . "$HERE/cases/mpi/other_mpis.bash"
 build_with intel
 export I_MPI_COMPATIBILITY=4

@@ -1,8 +1,9 @@
 # NO DRAIN: on the provider udp;ofi_rxd, which `auto` counts as safe, one stray datagram to a rank's port ends the job with 139.
 # Rule: the job ends with 0, or ferry does not take that provider without --link fabric.
-# Promise: R186 and R189: others cannot stop a job, and bytes that have proved nothing reach only OpenSSL or one HMAC.
+# Promise: others cannot stop a job, and bytes that have proved nothing reach only OpenSSL or one HMAC.
 # Cause: the endpoint listens on the node's address, and the provider parses a packet before ferry can check its key
 # (src/link/fabric/endpoint.cpp:88, and socket_providers in src/link/fabric/settings.cpp:21).
+# SECONDS: 300
 [[ -e /usr/lib/x86_64-linux-gnu/libfabric.so.1 ]] || skip "needs libfabric"
 build
 export FERRY_FABRIC_PROVIDER='udp;ofi_rxd'
