@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "image/local/early_list.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 
 namespace ferry::agent::home {
@@ -62,7 +63,7 @@ Result<std::vector<std::string>> set_outdated_files_aside(const protocol::home::
     if (is_still_there(file)) paths.insert(file.path);
   }
   if (paths.empty()) return {};
-  const Fd top = FERRY_TRY(open_file(root, O_RDONLY | O_DIRECTORY));
+  const Fd top = FERRY_TRY(local::open_guarded(root, O_RDONLY | O_DIRECTORY));
   const std::string suffix = fmt::format(".before-ferry-{:08x}", job >> 32);
   for (const std::string& path : paths)
     FERRY_TRY(rename_below(top, local::relative_to(path, root), suffix));

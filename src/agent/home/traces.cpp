@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "image/local/changes.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/status.h"
 #include "image/proc.h"
@@ -179,9 +180,10 @@ Traces traces_of(const image::home::Parcel& parcel) {
   Traces traces{.receipts = receipts_of(parcel)};
   for (const image::home::SurveyedRoot& root : parcel) {
     const std::string top = root.stored.top();
-    const auto known = read_file(root.stored.file(whereabouts_file)).and_then([](const auto& text) {
-      return decode<Whereabouts>(as_bytes(text));
-    });
+    const auto known =
+        local::read_guarded(root.stored.file(whereabouts_file)).and_then([](const auto& text) {
+          return decode<Whereabouts>(as_bytes(text));
+        });
     if (known) traces.whereabouts.push_back(*known);
     for (const auto& [path, state] : root.versions.before) {
       const Traces::Original original{path == "." ? top : local::joined(top, path), state.inode,
@@ -209,7 +211,10 @@ void save_whereabouts(const image::home::Parcel& parcel, const protocol::home::S
     const auto found =
         std::ranges::find(summary.whereabouts, root.stored.record.root, &Whereabouts::root);
     if (found == summary.whereabouts.end()) continue;
-    const auto saved = replace_file(root.stored.file(whereabouts_file), as_text(encode(*found)));
+    const auto saved = local::reach_guarded(root.stored.directory).and_then([&](const auto& store) {
+      return replace_file(local::joined(image::path_to(store.place.get()), whereabouts_file),
+                          as_text(encode(*found)));
+    });
     if (!saved) log_warning("files: {}", saved.error().message);
   }
 }

@@ -20,6 +20,7 @@
 #include "base/random.h"
 #include "base/text.h"
 #include "cli/launch/allocation_notes.h"
+#include "image/local/guarded.h"
 #include "image/local/older_files.h"
 #include "image/local/paths.h"
 #include "image/local/roots.h"
@@ -105,7 +106,7 @@ bool has_logged_in(Duration since) {
 Result<> set_aside_in(const image::local::WalkRules& rules, const OldFilesOrder& order) {
   namespace local = image::local;
   const std::string& root = rules.root;
-  const Fd top(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Fd top = local::open_guarded(root, O_RDONLY | O_DIRECTORY).value_or(Fd());
   if (!top) return errno == ENOTDIR ? Result<>() : fail_errno("cannot open {}", root);
   const auto is_old = [&](const std::optional<local::Status>& status) {
     return status && std::ranges::any_of(order.stays, [&](const auto& stay) {
@@ -130,7 +131,8 @@ Result<> set_aside_in(const image::local::WalkRules& rules, const OldFilesOrder&
             !image::is_within_any(local::joined(root, path), order.same_everywhere))
           older.paths.push_back(path);
       } else if (S_ISDIR(entry.status.mode)) {
-        unlinkat(top.get(), path.c_str(), AT_REMOVEDIR);  // unless it has other files
+        local::unlink_guarded(local::joined(root, path),
+                              AT_REMOVEDIR);  // unless it has other files
       } else {
         FERRY_TRY(local::move_aside(root, path, aside));
         ++count;

@@ -14,12 +14,14 @@
 #include "image/home/open_way.h"
 #include "image/home/own_copies.h"
 #include "image/home/rewrite.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
 
 namespace ferry::image::home {
 namespace {
 
+using local::call_below;
 using local::directory_of;
 using local::open_below;
 using Kind = Step::Kind;
@@ -29,8 +31,8 @@ local::Status status_of(int place) {
 }
 
 // Always the same name, so that the next return clears what a loss of power has left.
-std::string spare_beside(const std::string& path) {
-  return local::joined(directory_of(path), fmt::format("{}next-{:016x}", local::store_prefix, 0));
+std::string spare_name() {
+  return fmt::format("{}next-{:016x}", local::store_prefix, 0);
 }
 
 // What this node does not allow, such as a group that the user is not in, is left out, and the
@@ -82,10 +84,10 @@ Result<> set_user_attributes(int place, const Metadata& wanted, const std::strin
 }  // namespace
 
 Result<> Applier::use_files_in(const std::string& directory, const Staging& staging) {
-  files_ = FERRY_TRY(open_file(directory, O_PATH | O_DIRECTORY));
+  files_ = FERRY_TRY(local::open_guarded(directory, O_PATH | O_DIRECTORY));
   are_files_staged_ = is_within(directory, staging.files());
   staged_ = staging.files();
-  spare_name_ = staging.spare_name();
+  staging_ = FERRY_TRY(local::open_guarded(staging.directory(), O_PATH | O_DIRECTORY));
   return {};
 }
 
@@ -127,9 +129,7 @@ Result<> Applier::try_step(const Step& step) {
       FERRY_TRY(rewrite(step));
       break;
     case Kind::make_directory:
-      FERRY_TRY(
-          check(mkdirat(real_.top(), step.path.c_str(), at_once.mode ? S_IRWXU : ACCESSPERMS) == 0,
-                "make", step.path));
+      FERRY_TRY(make_directory(step));
       break;
     case Kind::adjust:
       break;
@@ -178,9 +178,21 @@ Result<> Applier::check_source(const Step& step) const {
   return fail_transient("{} keeps changing", local::joined(real_.root(), step.source));
 }
 
+Result<> Applier::make_directory(const Step& step) const {
+  const auto make = [&](int above, const char* name) {
+    return mkdirat(above, name, step.properties.mode ? S_IRWXU : ACCESSPERMS);
+  };
+  return check(call_below(real_.top(), step.path, make), "make", step.path);
+}
+
+bool Applier::unlink(const std::string& path, int flags) const {
+  return call_below(real_.top(), path,
+                    [flags](int above, const char* name) { return unlinkat(above, name, flags); });
+}
+
 Result<> Applier::remove(const Step& step) const {
   const int flags = step.seen && S_ISDIR(step.seen->mode) ? AT_REMOVEDIR : 0;
-  return check(unlinkat(real_.top(), step.path.c_str(), flags) == 0, "remove", step.path);
+  return check(unlink(step.path, flags), "remove", step.path);
 }
 
 Result<> Applier::rename(const Step& step) const {
@@ -191,30 +203,37 @@ Result<> Applier::rename(const Step& step) const {
   const OpenWay itself(top, step.source, step.moved && S_ISDIR(step.moved->mode) ? W_OK : F_OK);
   if (!step.seen && local::status_at(top, step.path))
     return fail_transient("{} keeps changing", local::joined(real_.root(), step.path));
-  return check(renameat(top, step.source.c_str(), top, step.path.c_str()) == 0, "rename",
-               step.source);
+  const Fd from = open_below(top, directory_of(step.source), O_PATH | O_DIRECTORY);
+  const auto rename = [&](int above, const char* name) {
+    return renameat(from.get(), last_name_of(step.source).c_str(), above, name);
+  };
+  return check(from && call_below(top, step.path, rename), "rename", step.source);
 }
 
-// `spare` is a free path, from which one rename replaces what has the name.
-Result<> Applier::give_name(int file, const Step& step, const std::string& spare) const {
-  const auto link_to = [&](const std::string& path) {
-    return linkat(AT_FDCWD, path_to(file).c_str(), real_.top(), path.c_str(), AT_SYMLINK_FOLLOW) ==
-           0;
+// The file first gets a name in `spare_directory`, from which one rename replaces what has its own.
+Result<> Applier::give_name(int file, const Step& step, int spare_directory) const {
+  const auto link_to = [&](int above, const char* name) {
+    return linkat(AT_FDCWD, path_to(file).c_str(), above, name, AT_SYMLINK_FOLLOW);
   };
-  if (!step.seen) return check(link_to(step.path), "make", step.path);
-  unlinkat(real_.top(), spare.c_str(), 0);
-  Result<> named = check(
-      link_to(spare) && renameat(real_.top(), spare.c_str(), real_.top(), step.path.c_str()) == 0,
-      "replace", step.path);
-  unlinkat(real_.top(), spare.c_str(), 0);  // a rename onto another link of the same file leaves it
+  if (!step.seen) return check(call_below(real_.top(), step.path, link_to), "make", step.path);
+  const std::string spare = spare_name();
+  const auto replace = [&](int above, const char* name) {
+    if (link_to(spare_directory, spare.c_str()) != 0) return -1;
+    return renameat(spare_directory, spare.c_str(), above, name);
+  };
+  unlinkat(spare_directory, spare.c_str(), 0);
+  Result<> named = check(call_below(real_.top(), step.path, replace), "replace", step.path);
+  // A rename onto another link of the same file leaves it.
+  unlinkat(spare_directory, spare.c_str(), 0);
   return named;
 }
 
 Result<> Applier::link(const Step& step) const {
   const OpenWay way(real_.top(), directory_of(step.source), X_OK);
   FERRY_TRY(check_source(step));
-  return give_name(open_below(real_.top(), step.source, O_PATH).get(), step,
-                   spare_beside(step.path));
+  const Fd beside = open_below(real_.top(), directory_of(step.path), O_PATH | O_DIRECTORY);
+  FERRY_TRY(check(static_cast<bool>(beside), "make", step.path));
+  return give_name(open_below(real_.top(), step.source, O_PATH).get(), step, beside.get());
 }
 
 Result<> Applier::copy(const Step& step) const {
@@ -237,28 +256,29 @@ Result<> Applier::put(const Step& step) {
     local::lift_restrictions(files_.get(), step.source);
   const int file = own ? own.get() : source.get();
   if (step.properties.mode) chmod(path_to(file).c_str(), *step.properties.mode & ALLPERMS);
-  Result<> named = give_name(file, step, spare_name_);
+  Result<> named = give_name(file, step, staging_.get());
   if (named || named.error().error_number != EXDEV) return named;
   // No link leads into an XFS project or a btrfs subvolume.
   const std::uint64_t inode = status_of(source.get()).id.inode;
   if (copied_.contains(inode) && link({Kind::link, step.path, copied_[inode], step.seen}))
     return {};
-  const std::string draft = spare_beside(step.path) + "-draft";
-  unlinkat(real_.top(), draft.c_str(), 0);
+  const std::string draft = local::joined(directory_of(step.path), spare_name() + "-draft");
+  unlink(draft);
   named = copy_to(source.get(), step, draft).and_then([&] {
     return link({Kind::link, step.path, draft, step.seen});
   });
-  unlinkat(real_.top(), draft.c_str(), 0);
+  unlink(draft);
   if (named) copied_[inode] = step.path;
   return named;
 }
 
 Result<> Applier::copy_to(int source, const Step& step, const std::string& path) const {
   const local::Status status = status_of(source);
-  const int made = S_ISLNK(status.mode)
-                       ? symlinkat(link_target_at(source, "").c_str(), real_.top(), path.c_str())
-                       : mknodat(real_.top(), path.c_str(), status.type(), 0);
-  FERRY_TRY(check(made == 0, "make", step.path));
+  const auto make = [&](int above, const char* name) {
+    return S_ISLNK(status.mode) ? symlinkat(link_target_at(source, "").c_str(), above, name)
+                                : mknodat(above, name, status.type(), 0);
+  };
+  FERRY_TRY(check(call_below(real_.top(), path, make), "make", step.path));
   const OpenWay to_source(files_.get(), step.source, are_files_staged_ ? R_OK | W_OK : R_OK);
   if (S_ISREG(status.mode)) FERRY_TRY(rewrite({Kind::rewrite, path, step.source}));
   const Metadata metadata = FERRY_TRY(local::metadata_at(source));
@@ -294,8 +314,10 @@ Result<> Applier::set_properties(const std::string& path, const Properties& prop
   }
   if (properties.modified) {
     const std::array times{timespec{.tv_nsec = UTIME_OMIT}, to_timespec(*properties.modified)};
-    FERRY_TRY(check(utimensat(real_.top(), path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) == 0,
-                    "set the time of", path));
+    const auto set = [&](int above, const char* name) {
+      return utimensat(above, name, times.data(), AT_SYMLINK_NOFOLLOW);
+    };
+    FERRY_TRY(check(call_below(real_.top(), path, set), "set the time of", path));
   }
   return check(properties.restrictions == 0 ||
                    set_restrictions(path_to(place.get()), properties.restrictions),

@@ -24,11 +24,13 @@ class Applier {
   Result<> try_step(const Step& step);
   Result<> check_as_seen(const Step& step) const;
   Result<> check_source(const Step& step) const;
+  Result<> make_directory(const Step& step) const;
   Result<> remove(const Step& step) const;
   Result<> rename(const Step& step) const;
   Result<> copy(const Step& step) const;
   Result<> link(const Step& step) const;
-  Result<> give_name(int file, const Step& step, const std::string& spare) const;
+  Result<> give_name(int file, const Step& step, int spare_directory) const;
+  bool unlink(const std::string& path, int flags = 0) const;
   Result<> copy_to(int source, const Step& step, const std::string& path) const;
   Result<> put(const Step& step);
   Result<> rewrite(const Step& step) const;
@@ -36,7 +38,7 @@ class Applier {
   Result<> check(bool has_worked, const char* verb, const std::string& path) const;
 
   const RealFiles& real_;
-  std::string spare_name_;
+  Fd staging_;
   Fd files_;
   std::string staged_;  // the directory of staged files, or of those of own_copies.h
   bool are_files_staged_ = false;

@@ -6,8 +6,10 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "image/files/file.h"
 #include "image/home/open_way.h"
 #include "image/home/shared_blocks.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 
 namespace ferry::image::home {
@@ -44,16 +46,18 @@ Result<> give_properties(const std::string& clone, const std::string& path,
   metadata.restrictions = 0;  // the step that names it sets them
   const AcceptedLosses none;
   std::set<std::string> warnings;
-  FERRY_TRY(apply_metadata({clone, path}, metadata, {none, warnings}));
-  set_times(clone, unix_time(), state.modified);
+  const Fd place = FERRY_TRY(local::open_guarded(clone, O_PATH));
+  FERRY_TRY(apply_metadata({path_to(place.get()), path}, metadata, {none, warnings}));
+  local::touch_guarded(clone, unix_time(), state.modified);
   return {};
 }
 
 Result<> make_clone(const std::string& tree, const std::string& path, const std::string& first) {
-  const Fd top = FERRY_TRY(open_file(tree, O_PATH | O_DIRECTORY));
+  const Fd top = FERRY_TRY(local::open_guarded(tree, O_PATH | O_DIRECTORY));
   const OpenWay to_source(top.get(), first, R_OK);
-  const Fd source = FERRY_TRY(open_file(local::joined(tree, first), O_RDONLY));
-  const Fd clone = FERRY_TRY(open_file(local::joined(tree, path), O_WRONLY | O_CREAT | O_EXCL));
+  const Fd source = FERRY_TRY(local::open_guarded(local::joined(tree, first), O_RDONLY));
+  const Fd clone =
+      FERRY_TRY(local::open_guarded(local::joined(tree, path), O_WRONLY | O_CREAT | O_EXCL));
   if (ioctl(clone.get(), FICLONE, source.get()) != 0) return fail_errno("cannot clone {}", path);
   return {};
 }
@@ -77,7 +81,7 @@ std::vector<std::string> take_batch(std::vector<std::string>& paths, const Versi
 }
 
 Result<> move_into(int tree, const std::string& batch_tree, const std::string& path) {
-  const Fd from = FERRY_TRY(open_file(batch_tree, O_PATH | O_DIRECTORY));
+  const Fd from = FERRY_TRY(local::open_guarded(batch_tree, O_PATH | O_DIRECTORY));
   const OpenWay way_out(from.get(), local::directory_of(path), W_OK | X_OK);
   const OpenWay way_in(tree, local::directory_of(path), W_OK | X_OK);
   if (renameat(from.get(), path.c_str(), tree, path.c_str()) == 0) return {};
@@ -94,7 +98,7 @@ Result<> fetch_sharing_blocks(const Supply& supply, const Versions& versions, co
   }
   while (!paths.empty()) {
     const std::string directory = fmt::format("{}/batch-{}", staging, paths.size());
-    if (mkdir(directory.c_str(), S_IRWXU) != 0) return fail_errno("cannot make {}", directory);
+    FERRY_TRY(local::make_guarded_directory(directory));
     const std::vector<std::string> batch = take_batch(paths, versions, real);
     const std::string batch_tree = FERRY_TRY(
         supply.fetch(batch, directory, std::bind_front(&SharedBlocks::share_written, &blocks)));
@@ -129,7 +133,7 @@ Result<std::string> fetch_as_clones(const Supply& supply, const Versions& versio
   }
   std::ranges::sort(large, {}, [&](const auto& path) { return versions.after.at(path).inode; });
   std::string tree = FERRY_TRY(supply.fetch(fetched, staging, {}));
-  const Fd top = FERRY_TRY(open_file(tree, O_PATH | O_DIRECTORY));
+  const Fd top = FERRY_TRY(local::open_guarded(tree, O_PATH | O_DIRECTORY));
   FERRY_TRY(fetch_sharing_blocks(supply, versions, real, std::move(large), staging, top.get()));
   for (const auto& [path, first] : equal) {
     const OpenWay way(top.get(), local::directory_of(path), W_OK | X_OK);

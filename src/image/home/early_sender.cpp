@@ -10,6 +10,7 @@
 #include "image/home/planning.h"
 #include "image/local/credentials.h"
 #include "image/local/early_list.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/walk.h"
 #include "image/proc.h"
@@ -97,7 +98,7 @@ void EarlySender::list(int directory, const std::string& path, FileStates& found
 Result<bool> EarlySender::look() {
   if (!top_) {
     has_offered_ = local::has_early_copies(FERRY_TRY(local::read_ledger(stored_)));
-    top_ = FERRY_TRY(open_file(stored_.tree(), O_PATH | O_DIRECTORY));
+    top_ = FERRY_TRY(local::open_guarded(stored_.tree(), O_PATH | O_DIRECTORY));
   }
   const Duration previous_look = std::exchange(last_look_, local::file_time_now());
   FileStates found{

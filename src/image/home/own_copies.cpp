@@ -6,6 +6,7 @@
 #include "base/hang_watch.h"
 #include "base/log.h"
 #include "image/home/rewrite.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
 
@@ -18,20 +19,18 @@ std::string path_of_copy(std::uint64_t inode, const std::string& directory) {
 
 // The store's file may have been opened up for reading; see ReadableCopy.
 Result<> copy_file(const std::string& original, const FileState& state, const std::string& draft) {
-  const Fd source = FERRY_TRY(open_file(original, O_PATH | O_NOFOLLOW));
+  const Fd source = FERRY_TRY(local::open_guarded(original, O_PATH));
   const std::optional<local::Status> status = local::status_at(source.get(), "");
   if (!status) return fail_errno("cannot read {}", original);
   Metadata metadata = FERRY_TRY(local::metadata_at(source.get()));
   metadata.mode &= ALLPERMS & (state.mode | ~S_IRUSR);
   metadata.restrictions = 0;
-  if (mknod(draft.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0)
-    return fail_errno("cannot make {}", draft);
-  const Fd target = FERRY_TRY(open_file(draft, O_RDWR));
+  const Fd target = FERRY_TRY(local::open_guarded(draft, O_RDWR | O_CREAT | O_EXCL));
   FERRY_TRY(fill_file(source.get(), target.get(), draft));
   const AcceptedLosses none;
   std::set<std::string> warnings;
-  FERRY_TRY(apply_metadata({draft, original, true}, metadata, {none, warnings}));
-  set_times(draft, unix_time(), status->times.modified);
+  FERRY_TRY(apply_metadata({path_to(target.get()), original, true}, metadata, {none, warnings}));
+  local::touch_guarded(draft, unix_time(), status->times.modified);
   return {};
 }
 
@@ -44,9 +43,9 @@ Result<> make_own_copy(const std::string& tree, const std::string& path, const V
         bytes, room.bytes, room.files);
   const std::string draft = directory + "/draft";
   const FileState& state = versions.after.at(path);
-  unlink(draft.c_str());
+  local::unlink_guarded(draft);
   FERRY_TRY(copy_file(local::joined(tree, path), state, draft));
-  if (rename(draft.c_str(), path_of_copy(state.inode, directory).c_str()) != 0)
+  if (!local::rename_guarded(draft, path_of_copy(state.inode, directory)))
     return fail_errno("cannot rename {}", draft);
   room = {room.bytes - bytes, room.files - 1};
   return {};
@@ -89,7 +88,7 @@ Result<> make_own_copies(const std::string& tree, const FilesToCopy& files,
 Fd open_own_copy(int original, const std::string& directory) {
   const std::optional<local::Status> status = local::status_at(original, "");
   if (!status) return {};
-  return Fd(open(path_of_copy(status->id.inode, directory).c_str(), O_PATH | O_CLOEXEC));
+  return local::open_guarded(path_of_copy(status->id.inode, directory), O_PATH).value_or(Fd());
 }
 
 }  // namespace ferry::image::home

@@ -7,6 +7,7 @@
 
 #include "base/hang_watch.h"
 #include "image/home/open_way.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/root_links.h"
 #include "image/local/roots.h"
@@ -43,12 +44,18 @@ void drop_cached_pages(int place) {
 
 }  // namespace
 
-RealFiles::RealFiles(std::string root, Fd top, Mounts mounts)
-    : root_(std::move(root)), top_(std::move(top)), user_(geteuid()), mounts_(std::move(mounts)) {}
+RealFiles::RealFiles(std::string root, Fd top, bool is_exposed, Mounts mounts)
+    : root_(std::move(root)),
+      top_(std::move(top)),
+      is_exposed_(is_exposed),
+      user_(geteuid()),
+      mounts_(std::move(mounts)) {}
 
 Result<RealFiles> RealFiles::open(const std::string& root) {
-  return RealFiles(root, FERRY_TRY(open_file(root, O_RDONLY | O_DIRECTORY)),
-                   FERRY_TRY(read_mounts(getpid())));
+  const local::GuardedDirectory reached = FERRY_TRY(local::reach_guarded(root));
+  Fd top(::open(path_to(reached.place.get()).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!top) return fail_errno("cannot open {}", root);
+  return RealFiles(root, std::move(top), reached.is_exposed, FERRY_TRY(read_mounts(getpid())));
 }
 
 Result<Fd> RealFiles::reach(const std::string& path) const {

@@ -12,10 +12,11 @@ using local::Identity;
 
 class RealFiles {
  public:
-  static Result<RealFiles> open(const std::string& root);
+  static Result<RealFiles> open(const std::string& root);  // see local/guarded.h
 
   const std::string& root() const { return root_; }
   int top() const { return top_.get(); }
+  bool is_exposed() const { return is_exposed_; }  // another user can have put it at its path
   std::uint32_t user() const { return user_; }
 
   // None if there is no such name. Only read() gives the digests. It asks the disk, since the page
@@ -39,11 +40,12 @@ class RealFiles {
   std::multimap<std::uint64_t, std::string> find(const std::set<std::uint64_t>& inodes) const;
 
  private:
-  RealFiles(std::string root, Fd top, Mounts mounts);
+  RealFiles(std::string root, Fd top, bool is_exposed, Mounts mounts);
   Result<Fd> reach(const std::string& path) const;  // with O_PATH; empty if there is no such name
 
   std::string root_;
   Fd top_;
+  bool is_exposed_;
   std::uint32_t user_;
   Mounts mounts_;
 };

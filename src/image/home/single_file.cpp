@@ -57,7 +57,8 @@ Result<Plan> merge_single_file(const std::string& path, const Versions& versions
 
   const FileState here = FERRY_TRY(local::read_state(path)).value_or(FileState());
   const bool is_first_node = circumstances.site != Site::foreign;
-  const bool is_as_left = is_first_node && local::have_equal_contents(here, before);
+  const bool is_as_left = is_first_node && local::have_equal_contents(here, before) &&
+                          (here.owner == before.owner || identity_of(here) == identity_of(before));
   const bool needs_contents = may_be_lost || !local::have_equal_contents(before, after);
   const bool lacks_contents = needs_contents && !local::have_equal_contents(here, after);
   if (lacks_contents && (!is_as_left || versions.has_had_receipt)) plan.unsaved = {"."};

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "base/random.h"
+#include "image/local/guarded.h"
 #include "image/local/left_stores.h"
 #include "image/local/status.h"
 #include "image/local/store.h"
@@ -15,11 +16,15 @@ namespace ferry::image::home {
 Result<Staging> Staging::open(const std::string& root) {
   local::remove_unfinished_stores(root);
   Staging staging(fmt::format("{}/{}return-{:016x}", root, local::store_prefix, random_number()));
-  if (mkdir(staging.directory_.c_str(), S_IRWXU) != 0)
-    return fail_errno("cannot make a directory in {}", root);
-  staging.lock_ = FERRY_TRY(open_file(staging.directory_ + "/lock", O_RDWR | O_CREAT));
-  if (flock(staging.lock_.get(), LOCK_EX) != 0 || mkdir(staging.files().c_str(), S_IRWXU) != 0)
+  if (const Result<Fd> made = local::make_guarded_directory(staging.directory_); !made) {
+    errno = made.error().error_number;
+    return errno == 0 ? tl::unexpected(made.error())
+                      : fail_errno("cannot make a directory in {}", root);
+  }
+  staging.lock_ = FERRY_TRY(local::open_guarded(staging.directory_ + "/lock", O_RDWR | O_CREAT));
+  if (flock(staging.lock_.get(), LOCK_EX) != 0)
     return fail_errno("cannot prepare {}", staging.directory_);
+  FERRY_TRY(local::make_guarded_directory(staging.files()));
   return staging;
 }
 

@@ -17,7 +17,7 @@ class Staging {
   bool is_intact() const;  // whatever wipes the root takes this directory too
 
   std::string files() const { return directory_ + "/files"; }
-  std::string spare_name() const { return directory_ + "/next"; }
+  const std::string& directory() const { return directory_; }
 
  private:
   explicit Staging(std::string directory) : directory_(std::move(directory)) {}

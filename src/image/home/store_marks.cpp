@@ -6,6 +6,8 @@
 
 #include <filesystem>
 
+#include "image/local/guarded.h"
+
 namespace ferry::image::home {
 namespace {
 
@@ -17,8 +19,8 @@ std::string path_of(const local::StoredRoot& root, StoreMark mark) {
 
 // A directory that cannot be listed would fail the user's `tar`, `find` and `rm -r`.
 Result<> set_mark(const local::StoredRoot& root, StoreMark mark) {
-  FERRY_TRY(open_file(path_of(root, mark), O_WRONLY | O_CREAT));
-  if (chmod(root.directory.c_str(), S_IRWXU) == 0) return {};
+  FERRY_TRY(local::open_guarded(path_of(root, mark), O_WRONLY | O_CREAT));
+  if (local::chmod_guarded(root.directory, S_IRWXU)) return {};
   return fail_errno("cannot open up {}", root.directory);
 }
 
@@ -29,9 +31,9 @@ bool has_mark(const local::StoredRoot& root, StoreMark mark) {
 Result<> write_inventory(const local::StoredRoot& root, const local::FileStates& files) {
   const std::string path = root.file("inventory");
   if (access(path.c_str(), F_OK) == 0) return {};
-  const Fd file = FERRY_TRY(open_file(path + ".new", O_WRONLY | O_CREAT | O_TRUNC));
+  const Fd file = FERRY_TRY(local::open_guarded(path + ".new", O_WRONLY | O_CREAT | O_TRUNC));
   FERRY_TRY(local::append_states(file.get(), local::as_changes(files)));
-  if (fsync(file.get()) == 0 && rename((path + ".new").c_str(), path.c_str()) == 0) return {};
+  if (fsync(file.get()) == 0 && local::rename_guarded(path + ".new", path)) return {};
   return fail_errno("cannot write out {}", path);
 }
 
@@ -43,14 +45,14 @@ void set_access_times(const local::StoredRoot& root, const local::FileStates& fi
                       Duration time) {
   const auto set = [time](const std::string& path) {
     const std::array<timespec, 2> times{{{time / 1s, 0}, {0, UTIME_OMIT}}};
-    utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
+    local::touch_guarded(path, times.data());
   };
   for (const auto& [path, state] : files) set(root.tree() + '/' + path);
   std::error_code unreadable;
-  chmod(root.directory.c_str(), S_IRWXU);
+  local::chmod_guarded(root.directory, S_IRWXU);
   for (const auto& entry : std::filesystem::directory_iterator(root.directory, unreadable))
     set(entry.path());
-  chmod(root.directory.c_str(), S_IWUSR | S_IXUSR);
+  local::chmod_guarded(root.directory, S_IWUSR | S_IXUSR);
 }
 
 }  // namespace ferry::image::home

@@ -4,8 +4,6 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
-#include <filesystem>
-
 #include "base/codec.h"
 #include "image/files/file.h"
 #include "image/files/sync.h"
@@ -13,7 +11,9 @@
 #include "image/home/clones.h"
 #include "image/home/open_way.h"
 #include "image/home/own_copies.h"
+#include "image/home/real_root.h"
 #include "image/home/single_file.h"
+#include "image/local/guarded.h"
 #include "image/local/tree_sender.h"
 #include "image/wire.h"
 
@@ -52,7 +52,8 @@ class RewriteList {
                           digest_of(as_bytes(tag)))) {}
 
   std::set<Identity> read() const {
-    const auto listed = decode<std::vector<Identity>>(as_bytes(read_file(path_).value_or("")));
+    const auto listed =
+        decode<std::vector<Identity>>(as_bytes(local::read_guarded(path_).value_or("")));
     return listed ? std::set(listed->begin(), listed->end()) : std::set<Identity>();
   }
 
@@ -64,11 +65,11 @@ class RewriteList {
       if (step.kind == Kind::rewrite && step.seen) all.insert(identity_of(*step.seen));
     }
     if (all.size() == known) return {};
-    const Fd file = FERRY_TRY(open_file(path_, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW));
+    const Fd file = FERRY_TRY(local::open_guarded(path_, O_WRONLY | O_CREAT | O_TRUNC));
     return write_all(file.get(), encode(std::vector(all.begin(), all.end())));
   }
 
-  bool remove() const { return unlink(path_.c_str()) == 0; }
+  bool remove() const { return local::unlink_guarded(path_); }
 
  private:
   std::string path_;
@@ -198,9 +199,7 @@ Result<Plan> plan_and_carry_out(const std::string& root, const Versions& version
   circumstances.half_written.merge(rewrites.read());
   std::vector<Clash> renames;
   for (int attempt = 1;;) {
-    std::error_code shows_below;
-    std::filesystem::create_directories(root, shows_below);
-    const RealFiles real = FERRY_TRY(RealFiles::open(root));
+    const RealFiles real = FERRY_TRY(open_real_root(root, versions, circumstances.job_started));
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real));
     join_renames(renames, plan);
     needs_steps |= !plan.steps.empty() || !plan.clashes.empty();

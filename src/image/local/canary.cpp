@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "image/local/guarded.h"
+
 namespace ferry::image::local {
 
 OldestTimes oldest_times_in(const Tree& tree) {
@@ -18,14 +20,13 @@ OldestTimes oldest_times_in(const Tree& tree) {
 
 Result<> age_canary(const std::string& store_directory, OldestTimes times) {
   const std::string path = store_directory + "/canary";
-  const std::array both{to_timespec(times.accessed), to_timespec(times.modified)};
-  if (utimensat(AT_FDCWD, path.c_str(), both.data(), 0) == 0) return {};
+  if (touch_guarded(path, times.accessed, times.modified)) return {};
   return fail_errno("cannot set the times of {}", path);
 }
 
 Result<> renew_canary(const StoredRoot& root) {
-  const Fd top = FERRY_TRY(open_file(root.tree(), O_PATH | O_DIRECTORY));
-  for (const char* name : store_files) utimensat(AT_FDCWD, root.file(name).c_str(), nullptr, 0);
+  const Fd top = FERRY_TRY(open_guarded(root.tree(), O_PATH | O_DIRECTORY));
+  for (const char* name : store_files) touch_guarded(root.file(name));
   return age_canary(root.directory, oldest_times_in(FERRY_TRY(walk(top.get(), rules_for(root)))));
 }
 

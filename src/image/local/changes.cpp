@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "image/local/blocks.h"
+#include "image/local/guarded.h"
 #include "image/local/parallel.h"
 #include "image/local/paths.h"
 #include "image/local/readable_copy.h"
@@ -153,7 +154,7 @@ Result<FileStates> read_origin(const StoredRoot& root) {
 }
 
 Result<std::optional<FileState>> read_state(const std::string& path) {
-  const Fd place(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  const Fd place = open_guarded(path, O_PATH).value_or(Fd());
   if (!place && has_vanished(errno)) return std::nullopt;
   const std::optional<Status> status = place ? status_at(place.get(), "") : std::nullopt;
   if (!status) return fail_errno("cannot read {}", path);

@@ -3,10 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <filesystem>
-
 #include "base/hang_watch.h"
 #include "image/files/notes.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/root_links.h"
 #include "image/proc.h"
@@ -23,11 +22,11 @@ std::optional<std::vector<Name>> names_to_cover(const std::string& directory) {
 }
 
 Result<> make_mount_point(const std::string& path, bool is_directory) {
-  std::error_code shows_below;
-  std::filesystem::create_directories(directory_of(path), shows_below);
-  const int made =
-      is_directory ? mkdir(path.c_str(), ACCESSPERMS) : mknod(path.c_str(), S_IFREG, 0);
-  return made == 0 ? Result<>() : fail_errno("cannot make {}", path);
+  FERRY_TRY(reach_guarded(directory_of(path), ACCESSPERMS));
+  const bool is_made = call_guarded(path, [&](int above, const char* name) {
+    return is_directory ? mkdirat(above, name, ACCESSPERMS) : mknodat(above, name, S_IFREG, 0);
+  });
+  return is_made ? Result<>() : fail_errno("cannot make {}", path);
 }
 
 // A file server that is mounted there is not asked.
@@ -37,7 +36,7 @@ Result<> show_in_cover(const std::string& real, const std::string& twin, std::ve
   if (status_at(AT_FDCWD, twin) || statx(AT_FDCWD, real.c_str(), flags, STATX_TYPE, &found) != 0)
     return {};
   if (S_ISLNK(found.stx_mode)) {
-    if (symlink(link_target_at(AT_FDCWD, real).c_str(), twin.c_str()) == 0) return {};
+    if (symlink_guarded(link_target_at(AT_FDCWD, real), twin)) return {};
     return fail_errno("cannot make {}", twin);
   }
   binds.push_back({real, real});

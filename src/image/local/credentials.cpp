@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "base/codec.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/status.h"
 
@@ -63,12 +64,6 @@ bool holds_work(const std::string& path, const Scope& scope) {
          std::ranges::any_of(scope.other_directories, is_held);
 }
 
-void make_private_directories(const std::string& path) {
-  if (mkdir(path.c_str(), S_IRWXU) == 0 || errno != ENOENT) return;
-  make_private_directories(directory_of(path));
-  mkdir(path.c_str(), S_IRWXU);
-}
-
 }  // namespace
 
 std::vector<std::string> credentials_of(const Scope& scope) {
@@ -114,26 +109,26 @@ bool is_ticket_name(std::string_view name) {
 
 std::vector<std::string> read_first_credentials(const StoredRoot& root) {
   using Paths = std::vector<std::string>;
-  return decode<Paths>(as_bytes(read_file(root.file("secrets")).value_or(""))).value_or(Paths());
+  return decode<Paths>(as_bytes(read_guarded(root.file("secrets")).value_or(""))).value_or(Paths());
 }
 
 // It needs no sync: without it, both versions are kept at home.
 Result<> write_first_credentials(const StoredRoot& root, const std::vector<std::string>& paths) {
   if (paths.empty()) return {};
-  const Fd file = FERRY_TRY(open_file(root.file("secrets"), O_WRONLY | O_CREAT | O_EXCL));
+  const Fd file = FERRY_TRY(open_guarded(root.file("secrets"), O_WRONLY | O_CREAT | O_EXCL));
   return write_all(file.get(), encode(paths));
 }
 
 void leave_credentials(const StoredRoot& root) {
   if (root.record.root.empty()) return;  // it was never finished
   for (const std::string& path : read_first_credentials(root)) {
-    const Fd top = open_file(root.tree(), O_PATH | O_DIRECTORY).value_or(Fd());
+    const Fd top = open_guarded(root.tree(), O_PATH | O_DIRECTORY).value_or(Fd());
     const Fd directory = open_below(top.get(), directory_of(relative_to(path, root.record.root)),
                                     O_PATH | O_DIRECTORY);
     if (!status_at(directory.get(), last_name_of(path))) continue;
-    make_private_directories(directory_of(path));
-    renameat2(directory.get(), last_name_of(path).c_str(), AT_FDCWD, path.c_str(),
-              RENAME_NOREPLACE);
+    const std::string name = last_name_of(path);
+    if (const Result<GuardedDirectory> home = reach_guarded(directory_of(path), S_IRWXU))
+      renameat2(directory.get(), name.c_str(), home->place.get(), name.c_str(), RENAME_NOREPLACE);
   }
 }
 

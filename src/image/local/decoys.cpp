@@ -4,6 +4,7 @@
 #include <linux/limits.h>
 #include <unistd.h>
 
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/status.h"
 
@@ -29,7 +30,7 @@ FileStates read_decoys(const StoredRoot& root) {
 
 Result<> append_decoys(const StoredRoot& root, const std::vector<StateChange>& changes) {
   if (changes.empty()) return {};
-  const Fd list = FERRY_TRY(open_file(root.file("decoys"), O_WRONLY | O_CREAT | O_APPEND));
+  const Fd list = FERRY_TRY(open_guarded(root.file("decoys"), O_WRONLY | O_CREAT | O_APPEND));
   fchmod(list.get(), S_IRUSR | S_IWUSR);
   return append_states(list.get(), changes);
 }
@@ -45,9 +46,9 @@ bool is_taken(const StoredRoot& root, const std::string& path) {
 bool imitate(const StoredRoot& root, const std::string& path, int flags) {
   const std::optional<Status> file = status_at(AT_FDCWD, joined(root.tree(), path));
   if (!file) return false;
-  const Result<Fd> decoy = open_file(decoy_of(root, path), O_WRONLY | flags);
+  const Result<Fd> decoy = open_guarded(decoy_of(root, path), O_WRONLY | flags);
   if (!decoy || ftruncate(decoy->get(), static_cast<off_t>(file->size)) != 0) return false;
-  set_times(decoy_of(root, path), file->accessed, file->times.modified);
+  touch_guarded(decoy_of(root, path), file->accessed, file->times.modified);
   return true;
 }
 
@@ -88,7 +89,7 @@ Result<> renew_decoys(const StoredRoot& root) {
   for (const auto& [path, state] : read_decoys(root)) {
     if (!imitate(root, path, 0) && !is_taken(root, path)) given_up.push_back({path});
   }
-  utimensat(AT_FDCWD, root.file("decoys").c_str(), nullptr, 0);
+  touch_guarded(root.file("decoys"));
   return append_decoys(root, given_up);
 }
 

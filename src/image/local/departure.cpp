@@ -14,6 +14,7 @@
 #include "image/local/closed_view.h"
 #include "image/local/credentials.h"
 #include "image/local/draft_room.h"
+#include "image/local/guarded.h"
 #include "image/local/mounted_directories.h"
 #include "image/local/neighbours.h"
 #include "image/local/outside_mappers.h"
@@ -270,7 +271,7 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
     if (is_stored) FERRY_TRY(check_intact(*source.stored));
     source.rules = rules_for(source, sources);
     source.top = FERRY_TRY(
-        open_file(is_stored ? source.stored->tree() : source.rules.root, O_PATH | O_DIRECTORY));
+        open_guarded(is_stored ? source.stored->tree() : source.rules.root, O_PATH | O_DIRECTORY));
     if (!is_stored && !source.is_file) add_known_paths(scope.known_paths, source.rules);
     source.rules.accepted = scope.accepted;
     source.rules.job_began = arrived;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "image/files/file.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
 #include "image/wire.h"
@@ -55,7 +56,7 @@ bool replace_by_early_draft(const std::string& root, MarkId id, int draft, int d
 }
 
 Result<> write_early_list(const std::string& root, MarkId id, const EarlyList& list) {
-  const Fd top = FERRY_TRY(open_file(root, O_PATH | O_DIRECTORY));
+  const Fd top = FERRY_TRY(open_guarded(root, O_PATH | O_DIRECTORY));
   const Fd file = make_early_draft(top.get());
   if (file && write_all(file.get(), encode(list)) && fsync(file.get()) == 0 &&
       replace_by_early_draft(root, id, file.get(), top.get(), mark_name(early_kind, id)))

@@ -3,12 +3,13 @@
 #include <fcntl.h>
 
 #include "image/files/file.h"
+#include "image/local/guarded.h"
 
 namespace ferry::image::local {
 
 void EmptyCopies::watch(const StoredRoot& root) {
   if (!root.record.was_unused) return;
-  const Fd top(open(root.tree().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const Fd top = open_guarded(root.tree(), O_PATH | O_DIRECTORY).value_or(Fd());
   const Result<Tree> tree = walk(top.get(), rules_for(root));
   if (!tree || !is_unused(*tree, Duration::max())) return;
   copies_.add_disk(root.tree());

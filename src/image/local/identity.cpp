@@ -1,6 +1,7 @@
 #include "image/local/identity.h"
 
 #include "image/files/file.h"
+#include "image/local/guarded.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -28,7 +29,7 @@ Originals::Key Originals::key_of(const std::string& path, Identity copy) {
 }
 
 Result<std::string> read_first_mount(const StoredRoot& root) {
-  Result<std::string> point = read_file(root.file("mount"));
+  Result<std::string> point = read_guarded(root.file("mount"));
   return is_missing(point) ? std::string() : std::move(point);
 }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "image/local/events.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/store_sites.h"
 
@@ -70,7 +71,7 @@ void LateNames::follow(const SharedDirectory& shared, const std::string& name,
   const Record& record = shared.root->record;
   const std::string parent = joined(record.root, shared.path);
   const std::string path = joined(parent, name);
-  const Fd top(open(shared.root->tree().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const Fd top = open_guarded(shared.root->tree(), O_PATH | O_DIRECTORY).value_or(Fd());
   Fd directory = open_below(top.get(), shared.path, O_PATH | O_DIRECTORY);
   if (!directory || std::ranges::count(record.left_out, path) > 0) return;
   const std::optional<Status> real = status_at(AT_FDCWD, path);

@@ -11,6 +11,7 @@
 #include "image/files/sync.h"
 #include "image/local/credentials.h"
 #include "image/local/decoys.h"
+#include "image/local/guarded.h"
 #include "image/local/loans.h"
 #include "image/local/paths.h"
 #include "image/local/roots.h"
@@ -32,15 +33,15 @@ std::vector<Name> names_in(const std::string& path) {
 bool is_left(const std::string& directory) {
   const std::optional<Status> status = status_at(AT_FDCWD, directory);
   if (!status) return false;
-  const Fd lock(open((directory + "/lock").c_str(), O_RDONLY | O_CLOEXEC));
+  const Fd lock = open_guarded(directory + "/lock", O_RDONLY).value_or(Fd());
   if (lock) return flock(lock.get(), LOCK_SH | LOCK_NB) == 0;
   return errno == ENOENT && status->times.changed < unix_time() - timeouts::store_creation;
 }
 
 Result<Fd> lock_store(const std::string& directory) {
   const std::string path = directory + "/lock";
-  Result<Fd> lock = open_file(path, O_RDONLY);
-  if (is_missing(lock) && is_left(directory)) lock = open_file(path, O_RDONLY | O_CREAT);
+  Result<Fd> lock = open_guarded(path, O_RDONLY);
+  if (is_missing(lock) && is_left(directory)) lock = open_guarded(path, O_RDONLY | O_CREAT);
   if (lock ? flock(lock->get(), LOCK_EX | LOCK_NB) == 0 : !is_missing(lock)) return lock;
   return tl::unexpected(
       Error{"another agent still holds the job's copy, so try again in a minute", EWOULDBLOCK});
@@ -149,17 +150,19 @@ Result<> check_intact(const StoredRoot& root, Decoys decoys) {
 // The mark must be on the disk before the first file goes.
 Result<> remove_stored_root(const StoredRoot& root) {
   const WorkingAt working(root.directory);
-  chmod(root.directory.c_str(), S_IRWXU);
+  const Result<GuardedDirectory> store = reach_guarded(root.directory);
+  if (!store && (errno == ELOOP || errno == EPERM)) return tl::unexpected(store.error());
+  chmod_guarded(root.directory, S_IRWXU);
   FERRY_TRY(give_back(root));
-  if (rename(root.file("record").c_str(), root.file(unfinished_mark).c_str()) == 0)
+  if (rename_guarded(root.file("record"), root.file(unfinished_mark)))
     FERRY_TRY(sync_file(root.directory, root.directory));
   leave_credentials(root);
-  const Fd above(open(directory_of(root.directory).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const Fd above = open_guarded(directory_of(root.directory), O_PATH | O_DIRECTORY).value_or(Fd());
   const std::string name = last_name_of(root.directory);
-  if (above) FERRY_TRY(remove_tree(above.get(), name + "/tree"));
+  if (store) FERRY_TRY(remove_tree(store->place.get(), "tree"));
   if (above) FERRY_TRY(remove_tree(above.get(), name));
   FERRY_TRY(sync_files({root.directory}));  // or a loss of power would bring it back
-  for (const std::string& path : root.record.made_directories) rmdir(path.c_str());
+  for (const std::string& path : root.record.made_directories) unlink_guarded(path, AT_REMOVEDIR);
   return {};
 }
 

@@ -6,6 +6,8 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "image/files/file.h"
+#include "image/local/guarded.h"
 #include "image/local/status.h"
 #include "image/local/store.h"
 #include "image/proc.h"
@@ -20,11 +22,9 @@ constexpr const char* loan_ending = ".path";
 constexpr const char* annex_ending = ".annex";
 
 // The places in the store, by their real paths. So a directory comes before its entries.
-Result<std::map<std::string, std::string>> read_links(const StoredRoot& root, const char* ending) {
+Result<std::map<std::string, std::string>> read_links(const Fd& loans, const char* ending) {
   std::map<std::string, std::string> places;
-  const std::string directory = root.file(loans_directory);
-  if (!status_at(AT_FDCWD, directory) && (has_vanished(errno) || errno == EACCES)) return places;
-  for (std::filesystem::path link : FERRY_TRY(list_directory(directory))) {
+  for (std::filesystem::path link : FERRY_TRY(list_directory(path_to(loans.get())))) {
     if (link.extension() != ending) continue;
     const std::string real = FERRY_TRY(read_link(link));
     places[real] = link.replace_extension();
@@ -33,15 +33,16 @@ Result<std::map<std::string, std::string>> read_links(const StoredRoot& root, co
 }
 
 // The rename of a directory needs the right to write it.
-int rename_lent(const char* from, const char* to) {
-  const auto rename = [&] { return renameat2(AT_FDCWD, from, AT_FDCWD, to, RENAME_NOREPLACE); };
+int rename_lent(const char* from, int directory, const char* to) {
+  const auto rename = [&] { return renameat2(AT_FDCWD, from, directory, to, RENAME_NOREPLACE); };
+  const Fd lent(open(from, O_PATH | O_NOFOLLOW | O_CLOEXEC));
   struct stat status{};
-  if (lstat(from, &status) != 0 || !S_ISDIR(status.st_mode) || (status.st_mode & S_IWUSR) != 0 ||
-      chmod(from, status.st_mode | S_IWUSR) != 0)
+  if (fstat(lent.get(), &status) != 0 || !S_ISDIR(status.st_mode) ||
+      (status.st_mode & S_IWUSR) != 0 || chmod(from, status.st_mode | S_IWUSR) != 0)
     return rename();
   const int result = rename();
   const int error = errno;
-  chmod(result == 0 ? to : from, status.st_mode);
+  chmod(path_to(lent.get()).c_str(), status.st_mode);
   errno = error;
   return result;
 }
@@ -50,9 +51,12 @@ int rename_lent(const char* from, const char* to) {
 Result<> give_name_back(const std::string& place, const std::string& real) {
   const std::string receipt = place + ".back";
   if (status_at(AT_FDCWD, receipt)) return {};
-  if (link(place.c_str(), real.c_str()) != 0 && rename_lent(place.c_str(), real.c_str()) != 0 &&
-      errno != EEXIST && !has_vanished(errno))
-    return fail_errno("cannot give {} its name {} back", place, real);
+  const auto give = [&](int directory, const char* name) {
+    if (linkat(AT_FDCWD, place.c_str(), directory, name, 0) == 0) return 0;
+    return rename_lent(place.c_str(), directory, name);
+  };
+  if (!call_guarded(real, give) && errno != EEXIST && errno != ENOENT && errno != ENOTDIR)
+    return fail_errno("cannot give {} its name back", real);
   mknod(receipt.c_str(), S_IFREG, 0);
   return {};
 }
@@ -60,9 +64,12 @@ Result<> give_name_back(const std::string& place, const std::string& real) {
 }  // namespace
 
 Result<> give_back(const StoredRoot& root) {
-  for (const auto& [real, place] : FERRY_TRY(read_links(root, loan_ending)))
+  const Result<Fd> loans = open_guarded(root.file(loans_directory), O_PATH | O_DIRECTORY);
+  if (!loans && (has_vanished(errno) || errno == EACCES)) return {};
+  if (!loans) return tl::unexpected(loans.error());
+  for (const auto& [real, place] : FERRY_TRY(read_links(*loans, loan_ending)))
     FERRY_TRY(give_name_back(place, real));
-  for (const auto& [annex, place] : FERRY_TRY(read_links(root, annex_ending))) {
+  for (const auto& [annex, place] : FERRY_TRY(read_links(*loans, annex_ending))) {
     const std::optional<Status> status = status_at(AT_FDCWD, annex);
     if (status && status->owner == geteuid()) FERRY_TRY(remove_stored_root({annex}));
   }

@@ -7,6 +7,7 @@
 #include "base/hang_watch.h"
 #include "base/log.h"
 #include "image/local/decoys.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/removal_times.h"
 #include "image/local/seal.h"
@@ -16,7 +17,7 @@ namespace ferry::image::local {
 namespace {
 
 Result<Fd> make_file(const std::string& path) {
-  Fd file = FERRY_TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL));
+  Fd file = FERRY_TRY(open_guarded(path, O_WRONLY | O_CREAT | O_EXCL));
   if (fchmod(file.get(), S_IRUSR | S_IWUSR) != 0) return fail_errno("cannot make {}", path);
   return file;
 }
@@ -53,7 +54,7 @@ Result<> NewRoot::make_missing(const std::string& path) {
   if (access(path.c_str(), F_OK) == 0 || errno != ENOENT) return {};
   FERRY_TRY(make_missing(directory_of(path)));
   std::vector<std::string>& made = stored().record.made_directories;
-  if (mkdir(path.c_str(), S_IRWXU) == 0) made.insert(made.begin(), path);
+  if (make_guarded_directory(path)) made.insert(made.begin(), path);
   return {};
 }
 
@@ -65,11 +66,15 @@ Result<> NewRoot::create() {
   const WorkingAt working(root);
   must_remove_ = true;
   FERRY_TRY(make_missing(directory_of(directory)));
-  if (mkdir(directory.c_str(), S_IRWXU) != 0 || chmod(directory.c_str(), S_IRWXU) != 0) {
-    return refuse_root(root, errno);
+  Result<Fd> made = make_guarded_directory(directory);
+  if (!made) {
+    const int number = made.error().error_number;
+    return number == 0 || number == ELOOP ? tl::unexpected(made.error())
+                                          : refuse_root(root, number);
   }
-  held_.locks.push_back(FERRY_TRY(open_file(directory, O_RDONLY | O_DIRECTORY | O_NOFOLLOW)));
+  held_.locks.push_back(std::move(*made));
   directory_ = held_.locks.back().get();
+  if (fchmod(directory_, S_IRWXU) != 0) return refuse_root(root, errno);
   FERRY_TRY(make_files());
   receiver_ = FERRY_TRY(TreeReceiver::create(directory, stored().top()));
   if (flock(directory_, LOCK_EX) == 0 && fchmod(directory_, S_IWUSR | S_IXUSR) == 0) return {};
@@ -110,7 +115,7 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
   stored().record.shared_directories = plan.shared_directories;
   stored().record.was_unused = plan.is_empty;
   if (plan.is_empty && !plan.is_unused)
-    FERRY_TRY(open_file(stored().file(had_names_mark), O_WRONLY | O_CREAT, 0600));
+    FERRY_TRY(open_guarded(stored().file(had_names_mark), O_WRONLY | O_CREAT, 0600));
   const TreeReceiver::Changes changes = FERRY_TRY(receive_steps(stream, policy));
   FERRY_TRY(add_decoys(stored(), changes.of_copies));
   FileStates passed;

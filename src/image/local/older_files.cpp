@@ -3,10 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <filesystem>
-
 #include "base/codec.h"
 #include "base/log.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/status.h"
 
@@ -34,11 +33,10 @@ std::string aside_directory(const std::string& root, std::uint64_t id) {
 Result<> move_aside(const std::string& root, const std::string& path, const std::string& aside) {
   const std::string from = joined(root, path);
   const std::string to = joined(aside, path);
-  mkdir(aside.c_str(), S_IRWXU);
-  std::error_code shows_below;
-  std::filesystem::create_directories(directory_of(to), shows_below);
+  FERRY_TRY(reach_guarded(aside, S_IRWXU));
+  FERRY_TRY(reach_guarded(directory_of(to), ACCESSPERMS));
   // Two runs side by side may both do this, and then one finds the file gone.
-  if (rename(from.c_str(), to.c_str()) != 0 && status_at(AT_FDCWD, from))
+  if (!rename_guarded(from, to) && status_at(AT_FDCWD, from))
     return fail_errno("cannot rename {}", from);
   return {};
 }
@@ -46,11 +44,12 @@ Result<> move_aside(const std::string& root, const std::string& path, const std:
 // A list from earlier in the job must not be compared with another role's store.
 Result<> list_older_files(const std::string& root, std::uint64_t job, const OlderFiles& files) {
   if (files.paths.empty()) {
-    if (unlink(older_list_path(root, job).c_str()) == 0) rmdir(aside_directory(root, job).c_str());
+    if (unlink_guarded(older_list_path(root, job)))
+      unlink_guarded(aside_directory(root, job), AT_REMOVEDIR);
     return {};
   }
-  mkdir(aside_directory(root, job).c_str(), S_IRWXU);
-  const Fd list = FERRY_TRY(open_file(older_list_path(root, job), O_WRONLY | O_CREAT | O_TRUNC));
+  FERRY_TRY(reach_guarded(aside_directory(root, job), S_IRWXU));
+  const Fd list = FERRY_TRY(open_guarded(older_list_path(root, job), O_WRONLY | O_CREAT | O_TRUNC));
   return write_all(list.get(), encode(files));
 }
 
@@ -58,7 +57,7 @@ Result<> set_superseded_files_aside(const StoredRoot& stored) {
   const Record& record = stored.record;
   const std::string list = older_list_path(record.root, record.job);
   if (stored.is_file || stored.is_hidden) return {};
-  const Result<std::string> text = read_file(list);
+  const Result<std::string> text = read_guarded(list);
   if (!text) return {};
   const auto older = FERRY_TRY(decode<OlderFiles>(as_bytes(*text)));
   const std::string aside = aside_directory(record.root, record.job);
@@ -69,13 +68,14 @@ Result<> set_superseded_files_aside(const StoredRoot& stored) {
     const std::optional<Status> own = status_at(AT_FDCWD, real);
     if (!own || is_within_any(real, left_out) || is_in_copy(stored, path, *own)) continue;
     if (S_ISDIR(own->mode)) {
-      rmdir(real.c_str());  // unless it has other files
+      unlink_guarded(real, AT_REMOVEDIR);  // unless it has other files
     } else if (own->times.modified <= older.left) {
       FERRY_TRY(move_aside(record.root, path, aside));
     }
   }
-  unlink(list.c_str());
-  if (rmdir(aside.c_str()) != 0) log_info("files: superseded files are now in {}", aside);
+  unlink_guarded(list);
+  if (!unlink_guarded(aside, AT_REMOVEDIR))
+    log_info("files: superseded files are now in {}", aside);
   return {};
 }
 

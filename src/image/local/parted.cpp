@@ -5,6 +5,7 @@
 
 #include "base/hang_watch.h"
 #include "image/local/blocks.h"
+#include "image/local/guarded.h"
 #include "image/local/status.h"
 #include "image/proc.h"
 #include "image/wire.h"
@@ -35,7 +36,7 @@ Result<std::uint64_t> read_block_at(int file, ReturnedBlock& block, std::uint64_
 // The receiver answers each block's digest, so a file of any size needs no table. A recall is rare.
 Result<> send_file_back(Stream& stream, const CopiedFile& copied, const std::string& host_path) {
   const WorkingAt working(copied.path);
-  const Fd file = FERRY_TRY(open_file(host_path, O_RDONLY | O_NOFOLLOW));
+  const Fd file = FERRY_TRY(open_guarded(host_path, O_RDONLY));
   const Status status = status_at(file.get(), "").value_or(Status());
   if (status.id != copied.copy) return fail("{} has been replaced in the copy", copied.path);
   FERRY_TRY(send_message(
@@ -52,7 +53,7 @@ Result<> take_file_back(Stream& stream, const ReturnedFile& returned,
                         const std::string& host_path) {
   const std::string& path = returned.path;
   const WorkingAt working(path);
-  const Fd file = FERRY_TRY(open_file(host_path, O_RDWR | O_NOFOLLOW));
+  const Fd file = FERRY_TRY(open_guarded(host_path, O_RDWR));
   const Status before = status_at(file.get(), "").value_or(Status());
   if (before.id != returned.original) return fail("{} has been replaced since its rank left", path);
   bool has_changed = before.size != returned.size || before.times.modified != returned.modified;

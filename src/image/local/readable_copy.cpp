@@ -3,13 +3,14 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 
 namespace ferry::image::local {
 
 Result<std::unique_ptr<ReadableCopy>> ReadableCopy::open(const StoredRoot& root) {
   auto copy = std::make_unique<ReadableCopy>();
-  copy->top_ = FERRY_TRY(open_file(root.tree(), O_PATH | O_DIRECTORY));
+  copy->top_ = FERRY_TRY(open_guarded(root.tree(), O_PATH | O_DIRECTORY));
   if (geteuid() != 0) copy->open_up(".");
   copy->tree_ = FERRY_TRY(walk(copy->top(), rules_for(root)));
   const auto restore_mode = [&](Status& status) {

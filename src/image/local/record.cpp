@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "image/files/file.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/wire.h"
 
@@ -83,7 +84,7 @@ const StoredRoot* root_of(const std::string& path, const std::vector<StoredRoot>
 
 Result<StoredRoot> read_stored_root(const std::string& directory) {
   const std::string path = directory + "/record";
-  const std::string text = FERRY_TRY(read_file(path));
+  const std::string text = FERRY_TRY(read_guarded(path));
   ByteView rest = as_bytes(text);
   StoredRoot root{directory, FERRY_TRY(take_piece<Record>(rest, path))};
   // Release 0.3 and earlier ones wrote only the first piece.
@@ -93,7 +94,7 @@ Result<StoredRoot> read_stored_root(const std::string& directory) {
 
 Result<> write_record(const StoredRoot& root, int directory) {
   const std::string draft = root.file(unfinished_mark);
-  const Fd file = FERRY_TRY(open_file(draft, O_WRONLY));
+  const Fd file = FERRY_TRY(open_guarded(draft, O_WRONLY));
   FERRY_TRY(write_piece(file.get(), encode(root.record)));
   FERRY_TRY(write_piece(file.get(), encode(root.is_file)));
   if (fsync(file.get()) != 0 || renameat(directory, unfinished_mark, directory, "record") != 0 ||
@@ -107,7 +108,7 @@ Result<> append_states(int file, const std::vector<StateChange>& changes) {
 }
 
 Result<FileStates> read_states(const std::string& path) {
-  const std::string text = FERRY_TRY(read_file(path));
+  const std::string text = FERRY_TRY(read_guarded(path));
   FileStates states;
   for (ByteView rest = as_bytes(text); !rest.empty();) {
     for (const auto& [name, state] : FERRY_TRY(take_piece<std::vector<StateChange>>(rest, path))) {
@@ -124,7 +125,7 @@ Result<FileStates> read_states(const std::string& path) {
 // The last piece may be under way, or cut short by a loss of power.
 Result<Ledger> read_ledger(const StoredRoot& root) {
   const std::string path = root.file("ledger");
-  const std::string text = FERRY_TRY(read_file(path));
+  const std::string text = FERRY_TRY(read_guarded(path));
   std::vector<Ledger::Line> lines = root.departures->of(root.record.root).lines();
   for (ByteView rest = as_bytes(text);
        const auto piece = take_piece<std::vector<Ledger::Line>>(rest, path);)
@@ -133,7 +134,7 @@ Result<Ledger> read_ledger(const StoredRoot& root) {
 }
 
 Result<Fd> lock_ledger(const StoredRoot& root) {
-  Fd file = FERRY_TRY(open_file(root.file("ledger"), O_WRONLY | O_APPEND));
+  Fd file = FERRY_TRY(open_guarded(root.file("ledger"), O_WRONLY | O_APPEND));
   if (flock(file.get(), LOCK_EX) != 0) return fail_errno("cannot lock {}", root.file("ledger"));
   return file;
 }
@@ -152,10 +153,10 @@ Result<FileStates> read_passed(const StoredRoot& root) {
 
 Result<> write_passed(const StoredRoot& root, const FileStates& passed) {
   const std::string draft = root.file("passed.new");
-  const Fd file = FERRY_TRY(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC));
+  const Fd file = FERRY_TRY(open_guarded(draft, O_WRONLY | O_CREAT | O_TRUNC));
   FERRY_TRY(append_states(file.get(), as_changes(passed)));
   if (fchmod(file.get(), S_IRUSR | S_IWUSR) != 0 || fsync(file.get()) != 0 ||
-      rename(draft.c_str(), root.file("passed").c_str()) != 0)
+      !rename_guarded(draft, root.file("passed")))
     return fail_errno("cannot write out {}", root.file("passed"));
   return {};
 }

@@ -6,6 +6,7 @@
 
 #include "image/local/changes.h"
 #include "image/local/events.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/wire.h"
 
@@ -22,7 +23,7 @@ constexpr const char* removals_file = "removals";
 constexpr std::hash<std::string> digest_of_entry_name;
 
 void append_removals(const StoredRoot& root, const std::vector<StateChange>& removals) {
-  const Result<Fd> list = open_file(root.file(removals_file), O_WRONLY | O_CREAT | O_APPEND);
+  const Result<Fd> list = open_guarded(root.file(removals_file), O_WRONLY | O_CREAT | O_APPEND);
   if (list) std::ignore = append_states(list->get(), removals);
 }
 

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "image/files/notes.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
 
@@ -103,7 +104,7 @@ Result<std::vector<Bind>> prepare_relative_links(const StoredRoot& root, const M
     const std::string own = root.file("link.") + std::to_string(binds.size());
     const fs::path target =
         fs::path(real_path_of(link)).lexically_relative(real_path_of(directory_of(link)));
-    if (symlink(target.c_str(), own.c_str()) != 0) return fail_errno("cannot make {}", own);
+    if (!symlink_guarded(target, own)) return fail_errno("cannot make {}", own);
     binds.push_back({.from = own, .to = link, .covers_link = true});
   }
   return binds;

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "image/files/file.h"
+#include "image/local/guarded.h"
 #include "image/local/in_time.h"
 #include "image/local/paths.h"
 #include "image/local/status.h"
@@ -26,7 +27,7 @@ enum class SyncFirst : bool { no, yes };
 
 bool write_mark_now(const std::string& root, const std::string& name, ByteView bytes,
                     SyncFirst sync) {
-  if (const Fd disk(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (const Fd disk = open_guarded(root, O_RDONLY | O_DIRECTORY).value_or(Fd());
       !disk || (sync == SyncFirst::yes && syncfs(disk.get()) != 0))
     return false;
   const TimedDirectory marked(root);
@@ -60,7 +61,7 @@ std::string mark_name(std::string_view kind, MarkId id) {
 }
 
 TimedDirectory::TimedDirectory(const std::string& path)
-    : TimedDirectory(Fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC))) {}
+    : TimedDirectory(open_guarded(path, O_RDONLY | O_DIRECTORY).value_or(Fd())) {}
 
 bool TimedDirectory::finish_change() const {
   if (!status_) return false;
@@ -71,7 +72,7 @@ bool TimedDirectory::finish_change() const {
 
 // In a directory like /tmp, another user may have taken the name.
 Fd open_own_mark(const std::string& path, int flags) {
-  Fd file(open(path.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  Fd file = open_guarded(path, flags | O_NONBLOCK).value_or(Fd());
   const std::optional<Status> status = status_at(file.get(), "");
   return status && S_ISREG(status->mode) && status->owner == geteuid() ? std::move(file) : Fd();
 }
@@ -86,7 +87,7 @@ void remove_mark(const std::string& root, const std::string& name) {
 std::vector<MarkId> marks_in(const std::string& root, std::string_view kind) {
   const WorkingAt working(root);
   const std::string prefix = fmt::format("{}{}-", store_prefix, kind);
-  const Fd top(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Fd top = open_guarded(root, O_RDONLY | O_DIRECTORY).value_or(Fd());
   if (!top) return {};
   keep_access_time(top.get());
   std::vector<MarkId> ids;
@@ -163,14 +164,14 @@ std::vector<MarkId> receipts_in(const std::string& root) {
 
 Result<> note_earlier_receipts(const StoredRoot& copy, const std::vector<MarkId>& ids) {
   if (ids.empty()) return {};
-  const Fd file = FERRY_TRY(open_file(copy.file(earlier_receipts_file), O_WRONLY | O_CREAT));
+  const Fd file = FERRY_TRY(open_guarded(copy.file(earlier_receipts_file), O_WRONLY | O_CREAT));
   if (fchmod(file.get(), S_IRUSR | S_IWUSR) != 0)
     return fail_errno("cannot open up {}", copy.file(earlier_receipts_file));
   return write_all(file.get(), encode(ids));
 }
 
 std::vector<MarkId> earlier_receipts(const StoredRoot& copy) {
-  const std::string text = read_file(copy.file(earlier_receipts_file)).value_or("");
+  const std::string text = read_guarded(copy.file(earlier_receipts_file)).value_or("");
   return decode<std::vector<MarkId>>(as_bytes(text)).value_or(std::vector<MarkId>());
 }
 

@@ -7,6 +7,7 @@
 #include "image/files/file.h"
 #include "image/local/changes.h"
 #include "image/local/early_list.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/walk.h"
 #include "image/proc.h"
@@ -32,13 +33,18 @@ struct StopFilePlace {
   void remove() const { unlinkat(directory.get(), name.c_str(), 0); }
 
   bool rename_from(const std::string& draft) const {
-    return renameat2(AT_FDCWD, draft.c_str(), directory.get(), name.c_str(), RENAME_NOREPLACE) == 0;
+    return call_guarded(draft, [this](int store, const char* from) {
+      return renameat2(store, from, directory.get(), name.c_str(), RENAME_NOREPLACE);
+    });
   }
 
   // The link gives IN_CREATE, and the open IN_CLOSE_WRITE. The file is whole before either.
   bool create_from(const std::string& draft) const {
-    if (linkat(AT_FDCWD, draft.c_str(), directory.get(), name.c_str(), 0) != 0) return false;
-    unlink(draft.c_str());
+    const auto link = [this](int store, const char* from) {
+      return linkat(store, from, directory.get(), name.c_str(), 0);
+    };
+    if (!call_guarded(draft, link)) return false;
+    unlink_guarded(draft);
     const Fd closed(
         openat(directory.get(), name.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
     return true;
@@ -46,7 +52,7 @@ struct StopFilePlace {
 };
 
 StopFilePlace place_below(const std::string& top, const std::string& path) {
-  const Fd opened(open(top.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const Fd opened = open_guarded(top, O_PATH | O_DIRECTORY).value_or(Fd());
   return {opened ? open_below(opened.get(), directory_of(path), O_PATH | O_DIRECTORY) : Fd(),
           last_name_of(path)};
 }
@@ -108,7 +114,7 @@ void StopFiles::update() {
 
 // It follows no symbolic link, which might lead into a store.
 Fd StopFiles::open_real(const std::string& directory, int flags) const {
-  const Fd top(open(root_.record.root.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const Fd top = open_guarded(root_.record.root, O_PATH | O_DIRECTORY).value_or(Fd());
   return open_below(top.get(), directory, flags | O_DIRECTORY);
 }
 
@@ -203,8 +209,8 @@ Result<> StopFiles::put_copy(const std::string& path, int original, const Status
                              Naming naming) {
   const std::string text = FERRY_TRY(read_file(path_to(original)));
   const std::string draft = root_.file("passing");
-  unlink(draft.c_str());
-  const Fd file = FERRY_TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL));
+  unlink_guarded(draft);
+  const Fd file = FERRY_TRY(open_guarded(draft, O_WRONLY | O_CREAT | O_EXCL));
   FERRY_TRY(write_all(file.get(), as_bytes(text)));
   const std::array times{to_timespec(status.accessed), to_timespec(status.times.modified)};
   if (fchmod(file.get(), status.mode & ACCESSPERMS) != 0 || futimens(file.get(), times.data()) != 0)

@@ -7,6 +7,7 @@
 #include "base/hang_watch.h"
 #include "image/files/file.h"
 #include "image/files/file_flags.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/write_rights.h"
 #include "image/wire.h"
@@ -43,7 +44,7 @@ Result<TreeReceiver> TreeReceiver::create(const std::string& directory, std::str
   TreeReceiver receiver;
   receiver.directory_path_ = directory;
   receiver.root_ = std::move(root);
-  receiver.directory_ = FERRY_TRY(open_file(directory, O_PATH | O_DIRECTORY));
+  receiver.directory_ = FERRY_TRY(open_guarded(directory, O_PATH | O_DIRECTORY));
   receiver.top_ = FERRY_TRY(make_directory(receiver.directory_.get(), "tree", directory));
   receiver.parked_ = FERRY_TRY(make_directory(receiver.directory_.get(), "parked", directory));
   receiver.listing_ = FERRY_TRY(receiver.probe_listing());

@@ -10,6 +10,7 @@
 
 #include "base/hang_watch.h"
 #include "image/chosen_pid.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/walk.h"
 #include "image/proc.h"
@@ -104,6 +105,30 @@ bool comes_from_store(const Bind& bind) {
   return bind.from.find(store_prefix) != bind.from.npos;
 }
 
+// The ranks' namespace can take a source only by its path, on which another user may rename.
+struct BindSource {
+  int tree = -1;
+  std::optional<FileId> expected;  // if it is in a store
+};
+
+Result<std::vector<BindSource>> find_sources(const std::vector<Bind>& binds) {
+  std::vector<BindSource> sources(binds.size());
+  for (std::size_t index = 0; index < binds.size(); ++index) {
+    if (!comes_from_store(binds[index]) || binds[index].from == binds[index].to) continue;
+    const Fd place = FERRY_TRY(open_guarded(binds[index].from, O_PATH));
+    sources[index].expected = status_at(place.get(), "").value_or(Status()).id;
+  }
+  return sources;
+}
+
+bool is_as_expected(const BindSource& source) {
+  struct stat taken{};
+  if (!source.expected || (fstat(source.tree, &taken) == 0 && id_of(taken) == *source.expected))
+    return true;
+  errno = ESTALE;
+  return false;
+}
+
 bool set_access(int tree, const Bind& bind) {
   mount_attr access{};
   (bind.is_read_only ? access.attr_set : access.attr_clr) = MOUNT_ATTR_RDONLY;
@@ -127,7 +152,7 @@ bool become_root(int tree) {
 // Runs in the child of a process with threads, so it allocates nothing. All sources are taken
 // first, since the first bind hides them. Another user's entry may have gone meanwhile.
 BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
-                       std::vector<int>& trees) {
+                       std::vector<BindSource>& sources) {
   if ((user >= 0 && setns(user, CLONE_NEWUSER) != 0) || setns(mounts, CLONE_NEWNS) != 0)
     return {0, errno};
   constexpr unsigned flags = OPEN_TREE_CLONE | AT_RECURSIVE | AT_NO_AUTOMOUNT | AT_SYMLINK_NOFOLLOW;
@@ -135,21 +160,22 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
     return errno == ENOENT && binds[index].from == binds[index].to;
   };
   for (std::size_t index = 0; index < binds.size(); ++index) {
-    trees[index] = -1;
     if (binds[index].from.empty()) continue;
-    trees[index] = open_tree(AT_FDCWD, binds[index].from.c_str(), flags);
-    if (trees[index] < 0 && !is_harmless(index)) return {index, errno};
-    if (trees[index] >= 0 && !set_access(trees[index], binds[index])) return {index, errno};
+    sources[index].tree = open_tree(AT_FDCWD, binds[index].from.c_str(), flags);
+    if (sources[index].tree < 0 && !is_harmless(index)) return {index, errno};
+    if (sources[index].tree >= 0 &&
+        !(is_as_expected(sources[index]) && set_access(sources[index].tree, binds[index])))
+      return {index, errno};
   }
   for (std::size_t index = 0; index < binds.size(); ++index) {
     if (binds[index].from.empty() && !close_mount(binds[index].to)) return {index, errno};
-    if (trees[index] >= 0 &&
-        move_mount(trees[index], "", AT_FDCWD, binds[index].to.c_str(),
+    if (sources[index].tree >= 0 &&
+        move_mount(sources[index].tree, "", AT_FDCWD, binds[index].to.c_str(),
                    MOVE_MOUNT_F_EMPTY_PATH |
                        (binds[index].covers_link ? 0 : MOVE_MOUNT_T_SYMLINKS)) != 0 &&
         !is_harmless(index))
       return {index, errno};
-    if (trees[index] >= 0 && binds[index].to == "/" && !become_root(trees[index]))
+    if (sources[index].tree >= 0 && binds[index].to == "/" && !become_root(sources[index].tree))
       return {index, errno};
   }
   return {};
@@ -220,15 +246,16 @@ bool reopen_file(int tree, const Bind& bind) {
 // this child's own.
 template <bool (*attach)(int, const Bind&)>
 BindFailure bind_hidden(int user, int mounts, const std::vector<Bind>& binds,
-                        std::vector<int>& trees) {
+                        std::vector<BindSource>& sources) {
   if ((user >= 0 && setns(user, CLONE_NEWUSER) != 0) || unshare(CLONE_NEWNS) != 0)
     return {0, errno};
   for (std::size_t index = 0; index < binds.size(); ++index)
-    trees[index] =
+    sources[index].tree =
         open_tree(AT_FDCWD, binds[index].from.c_str(), OPEN_TREE_CLONE | AT_SYMLINK_NOFOLLOW);
   if (setns(mounts, CLONE_NEWNS) != 0) return {0, errno};
   for (std::size_t index = 0; index < binds.size(); ++index) {
-    if (trees[index] >= 0 && !attach(trees[index], binds[index])) return {index, errno};
+    if (sources[index].tree >= 0 && !attach(sources[index].tree, binds[index]))
+      return {index, errno};
   }
   return {};
 }
@@ -247,7 +274,7 @@ Result<> mount_in_child(int pid, const std::vector<Bind>& binds, decltype(make_b
   const Fd mounts = FERRY_TRY(open_namespace(pid, "ns/mnt"));
   if (!mounts) return fail("the process has no mount namespace in which to show its files");
   Pipe report = FERRY_TRY(make_pipe());
-  std::vector<int> trees(binds.size());
+  std::vector<BindSource> sources = FERRY_TRY(find_sources(binds));
   std::array kept{user.get(), mounts.get(), report.write_end.get()};
   std::ranges::sort(kept);
   const pid_t child = _Fork();
@@ -260,7 +287,7 @@ Result<> mount_in_child(int pid, const std::vector<Bind>& binds, decltype(make_b
       first = number + 1;
     }
     close_range(first, ~0U, 0);
-    const BindFailure failure = make(user.get(), mounts.get(), binds, trees);
+    const BindFailure failure = make(user.get(), mounts.get(), binds, sources);
     _exit(write(report.write_end.get(), &failure, sizeof failure) < 0 ? 1 : 0);
   }
   report.write_end.reset();
@@ -284,7 +311,7 @@ Result<std::vector<Bind>> prepare_view(StoredRoot& root, const RootPlan& plan,
   const std::string& top = root.record.root;
   const std::vector<KnownNames>& known = plan.known_names;
   const WorkingAt working(top);
-  ViewMaker maker(root, FERRY_TRY(open_file(root.tree(), O_PATH | O_DIRECTORY)));
+  ViewMaker maker(root, FERRY_TRY(open_guarded(root.tree(), O_PATH | O_DIRECTORY)));
   for (const std::string& path : root.record.shared_directories) {
     const auto only = std::ranges::find(known, path, &KnownNames::directory);
     FERRY_TRY(maker.show_other_users(joined(top, path), left_out,
