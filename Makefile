@@ -125,14 +125,21 @@ test: everything
 	@echo "make test took $$(($$(date +%s) - $(began))) s"
 
 # The system tests and the reproducers, as many at once as the CPUs bear.
-side_by_side = FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest -c tests/system/pytest.ini --rootdir tests --side-by-side
-.PHONY: jobs open-bugs
+pytest_of_jobs = FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest -c tests/system/pytest.ini --rootdir tests
+side_by_side = $(pytest_of_jobs) --side-by-side
+.PHONY: jobs open-bugs shake
 jobs: everything
 	$(side_by_side) tests/system tests/reproducers -m "not xfail"
 
 # Those that are expected to fail. One that passes fails this target.
 open-bugs: everything
 	$(side_by_side) tests/system tests/reproducers -m xfail
+
+# SHAKE takes pytest's paths and options: make shake SHAKE="tests/reproducers -k waves/" RUNS=8
+SHAKE ?= tests/system tests/reproducers -m "not xfail"
+RUNS ?= 20
+shake: everything
+	$(pytest_of_jobs) --shake=$(RUNS) --runxfail $(SHAKE)
 
 unit: everything
 	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)

@@ -35,11 +35,20 @@
 //   home.durable         at the holder, before it removes the store
 //   early.staged         while the job runs, with early copies on the list and without their names
 //   early.named          likewise, when they have their names and the list does not say so
+//
+// With FERRY_HOLD_SEED set to any text, a point that is not armed now and then makes a short delay.
+// The delays follow from that text, the point, and how often this process has been there.
 #pragma once
+
+#include <fmt/format.h>
 
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <random>
 #include <thread>
 
 #include "base/timeouts/moves.h"
@@ -51,10 +60,14 @@ class HoldPoint {
  public:
   explicit HoldPoint(net::Loop& loop) : poll_(loop) {}
 
-  // Returns false, and calls neither function, unless the point is armed.
+  // Returns false, and calls neither function, unless the point is armed or makes a delay.
   bool hold(std::string_view point, const std::function<std::string()>& describe, net::Task go_on) {
     const std::string held = claim(point, describe);
-    if (held.empty()) return false;
+    if (held.empty()) {
+      const std::optional<Duration> delay = draw_delay(point);
+      if (delay) poll_.after(*delay, std::move(go_on));
+      return delay.has_value();
+    }
     poll_.every(timeouts::hold_point_poll_interval, [this, held, go_on] {
       if (is_held(held)) return;
       poll_.after(0s, go_on);
@@ -65,11 +78,27 @@ class HoldPoint {
   // For a worker's thread.
   static void block(std::string_view point, const std::string& parties = "{}") {
     const std::string held = claim(point, [&] { return parties; });
-    while (!held.empty() && is_held(held))
-      std::this_thread::sleep_for(timeouts::hold_point_poll_interval);
+    if (held.empty()) return std::this_thread::sleep_for(draw_delay(point).value_or(0s));
+    while (is_held(held)) std::this_thread::sleep_for(timeouts::hold_point_poll_interval);
   }
 
  private:
+  static std::optional<Duration> draw_delay(std::string_view point) {
+    // This gives rare orders of events; no gain in speed. Off, since it lengthens each freeze.
+    // `make shake` sets it. See journal/shaking.md.
+    static const char* const seed = std::getenv("FERRY_HOLD_SEED");
+    if (seed == nullptr || point.empty()) return std::nullopt;
+    static std::mutex mutex;
+    static std::map<std::string, unsigned> visits;
+    const std::scoped_lock lock(mutex);
+    const unsigned visit = visits[std::string(point)]++;
+    std::mt19937_64 random(std::hash<std::string>()(fmt::format("{} {} {}", seed, point, visit)));
+    constexpr double share_delayed = 0.25;
+    if (!std::bernoulli_distribution(share_delayed)(random)) return std::nullopt;
+    const Duration::rep most = timeouts::hold_point_delay_max.count();
+    return Duration(std::uniform_int_distribution<Duration::rep>(0, most)(random));
+  }
+
   // The path of POINT.held. Empty unless the point is armed.
   static std::string claim(std::string_view point, const std::function<std::string()>& describe) {
     // This lets a fault hit an exact moment; no gain in speed. Off, since a file in that directory

@@ -81,6 +81,9 @@ constexpr Duration exec_check_interval = 100ms;
 // The interval between checks of the file with which a test holds a move, so that tests lose little
 // time.
 constexpr Duration hold_point_poll_interval = 5ms;
+// The longest of a test's random delays at a hold point. It is about what a starved process waits
+// for its CPU, and far below every timeout of a move.
+constexpr Duration hold_point_delay_max = 100ms;
 
 // ---- The pace of a copy.
 

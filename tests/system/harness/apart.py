@@ -51,14 +51,15 @@ def _in_own_namespaces(work):
 
 
 class TestApart:
-    """Wait for `pid`, and then call `publish`."""
+    """Wait for `pid`, and then call `publish`. `prepare` runs in the test's own process."""
 
-    def __init__(self, item):
-        self.item = item
+    def __init__(self, item, prepare=lambda: None):
+        self.item, self._prepare = item, prepare
         self._reports = tempfile.TemporaryFile()
         self.pid = _fork(lambda: _in_own_namespaces(self._run) if os.geteuid() == 0 else self._run())
 
     def _run(self):
+        self._prepare()
         capture = self.item.config.pluginmanager.getplugin("capturemanager")
         capture._global_capturing = None  # its files are shared with the tests beside this one
         capture.start_global_capturing()

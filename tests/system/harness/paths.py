@@ -1,6 +1,6 @@
 import os
 import re
-import time
+from datetime import datetime
 from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[3]
@@ -11,7 +11,8 @@ SCRATCH_MOUNT = Path("/var/local/ferry-tmp")
 
 def logs_of_failure(test_name):
     """A new place for each failure, so that a second run keeps the logs of the first."""
-    return BUILD / "failures" / f"{time.strftime('%FT%H%M%S')}-{re.sub('[^A-Za-z0-9_-]+', '.', test_name)[:150]}"
+    name = re.sub("[^A-Za-z0-9_-]+", ".", test_name)[:150]
+    return BUILD / "failures" / f"{datetime.now():%FT%H%M%S.%f}-{name}"
 
 
 def example(name):

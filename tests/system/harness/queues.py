@@ -97,7 +97,8 @@ def run_queues(queues):
     return costs
 
 
-def pytest_addoption(parser):
+def pytest_addoption(parser, pluginmanager):
+    pluginmanager.import_plugin("harness.shake")
     parser.addoption("--side-by-side", action="store_true", help="run as many tests at once as the CPUs bear")
 
 
