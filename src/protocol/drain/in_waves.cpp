@@ -72,7 +72,7 @@ bool DrainTask::tries_waves(const NodeState& node, Instant now) {
     const double rate = std::max(expected_link_rate(node), is_probe_low ? node.link_limit : 0);
     const double share =
         forecast_waves(weigh_units(node), node.local_files, rate, pace(node).slowdown);
-    if (is_probe_low && node.link_limit == 0 && needs_gate(node))
+    if (is_probe_low && node.link_limit == 0)
       reason = "the link's speed is unknown; up to 40 Gbit/s, --method waves may lose less";
     if (share > forecast_share_max)
       reason = fmt::format("they would lose {:.0f}% of what a plain copy does", 100 * share);
@@ -109,6 +109,10 @@ std::string DrainTask::rule_out_waves(const NodeState& node, Instant now) const 
   if (request_ || holds_freeze(node) || moving_ != remaining(node) ||
       moving_.size() != first_->ranks.size() || !std::ranges::all_of(moving_, awaits_method))
     return "not all ranks can leave together";
+  // On a full node such waves lose half as much progress, but they can still harm a job. The rule
+  // may go on the terms in journal/no-waves-by-default.md.
+  if (options_.method == move::Method::automatic && takes_local_files(node))
+    return "the ranks' local files must travel, and one commit is safer for those";
   const auto is_of_first_group = [&](Rank rank) {
     return spec_.first_nodes.at(rank) == spec_.first_nodes.at(moving_.front());
   };
@@ -120,12 +124,13 @@ std::string DrainTask::rule_out_waves(const NodeState& node, Instant now) const 
   return now + needed >= due_ ? "the timeout is near" : "";
 }
 
-// Without a gate each wave takes a copy of the local files of its own. A user who accepts that for
-// the sake of one refusal has not asked for so many.
+// Without a gate each wave takes a copy of the local files of its own.
 bool DrainTask::needs_gate(const NodeState& node) const {
-  if (spec_.independent_ranks ||
-      (options_.method == move::Method::waves && may_part_groups(spec_, options_.accepted)))
-    return false;
+  return !spec_.independent_ranks && !may_part_groups(spec_, options_.accepted) &&
+         takes_local_files(node);
+}
+
+bool DrainTask::takes_local_files(const NodeState& node) const {
   return std::ranges::any_of(moving_,
                              [&](Rank rank) { return node.leaving.at(rank).needs_local_files; });
 }

@@ -349,6 +349,7 @@ class DrainTask {
   std::vector<WaveUnit> weigh_units(const NodeState& node) const;
   std::string rule_out_waves(const NodeState& node, Instant now) const;
   bool needs_gate(const NodeState& node) const;
+  bool takes_local_files(const NodeState& node) const;
   void advance_waves(const NodeState& node, Instant now);
   Waves::Input describe_waves(const NodeState& node, Instant now) const;
   std::string find_reason_to_hurry(const NodeState& node, Instant now) const;

@@ -814,36 +814,58 @@ TEST_F(Drain, SkipsThePrecopyOfAFullNodeIfTheAgentsShareLimitsTheCopy) {
   EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
 }
 
-TEST_F(Drain, ClosesTheGateOfAFullNodeOnlyIfItsLinkIsKnownToBeSlow) {
-  spec.first_nodes = {0, 0, 0, 0};
-  for (NodeView& view : cluster_view.nodes) view.report.free_slots = 4;
-  for (const Rank rank : {2, 3}) node.running[rank] = {rank, 0, 0, RankStage::initialized};
-  for (NodeView& view : cluster_view.nodes) view.report.free_memory_bytes = 8192 * mebibyte;
-  give_each_node_its_own_disks();
-  node.has_spare_cpus = [] { return false; };
-  node.cpus = 4;
-  memory_bytes = 1024 * mebibyte;
-  const auto closes_gate = [&] {
+// Four ranks of 1 GiB on four CPUs, with a slow link.
+class FullNode : public Drain {
+ protected:
+  FullNode() {
+    spec.first_nodes = {0, 0, 0, 0};
+    for (NodeView& view : cluster_view.nodes) view.report.free_slots = 4;
+    for (const Rank rank : {2, 3}) node.running[rank] = {rank, 0, 0, RankStage::initialized};
+    for (NodeView& view : cluster_view.nodes) view.report.free_memory_bytes = 8192 * mebibyte;
+    node.has_spare_cpus = [] { return false; };
+    node.cpus = 4;
+    memory_bytes = 1024 * mebibyte;
+  }
+
+  bool takes_waves(move::Method method = move::Method::automatic) {
     node.leaving.clear();
-    start({.only = {1}});
+    actions.clear();
+    start({.only = {1}, .method = method});
     for (const Rank rank : {0, 1, 2, 3}) {
       node.leaving.at(rank) = {.preparing = true,
                                .link_bytes_per_second = 0.3e9,
+                               .destination = 1,
                                .awaits_method = true,
                                .memory_bytes = memory_bytes,
                                .cpu_seconds_per_byte = 2e-9,
-                               .needs_local_files = true};
+                               .needs_local_files = have_own_disks};
     }
     advance();
-    return !take<CloseGate>().empty();
-  };
-  EXPECT_TRUE(closes_gate());
+    return !take<CloseGate>().empty() ||
+           std::ranges::count(take<SteerMove>(), SteerMove::Kind::release, &SteerMove::kind) > 0;
+  }
+
+  bool have_own_disks = false;
+};
+
+TEST_F(FullNode, TakesWavesOnlyIfItsLinkIsKnownToBeSlow) {
+  EXPECT_TRUE(takes_waves());
   node.can_raise_cpu_share = false;
-  EXPECT_FALSE(closes_gate());
+  EXPECT_FALSE(takes_waves());
   node.link_limit = 12e9;
-  EXPECT_FALSE(closes_gate());
+  EXPECT_FALSE(takes_waves());
   node.link_limit = 1e9;
-  EXPECT_TRUE(closes_gate());
+  EXPECT_TRUE(takes_waves());
+}
+
+TEST_F(FullNode, TakesWavesWithLocalFilesOnlyOnRequest) {
+  give_each_node_its_own_disks();
+  have_own_disks = true;
+  for (const bool are_independent : {false, true}) {
+    spec.independent_ranks = are_independent;
+    EXPECT_FALSE(takes_waves());
+    EXPECT_TRUE(takes_waves(move::Method::waves));
+  }
 }
 
 TEST_F(Drain, SkipsThePrecopyOnAVerySlowNodeUnlessTheRanksKeepTheirCpus) {
