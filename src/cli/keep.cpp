@@ -83,7 +83,9 @@ Result<> end_members(const std::string& first) {
 // jobs, so a job that was requeued while it waited for its nodes takes the queue for busy.
 Result<> split_unless_busy(Tender& tender, const std::string& first) {
   constexpr const char* subject = "split";
-  const std::set<std::string> nodes = FERRY_TRY(scheduler::read_roster(first)).first;
+  const scheduler::Queue queue = FERRY_TRY(scheduler::ask(scheduler::queue_with(first)));
+  if (queue.is_of_array) return fail("{}", scheduler::why_arrays_stay_whole);
+  const std::set<std::string>& nodes = queue.first;
   if (nodes.size() > 1 && (!read_allocation_note(first, subject).empty() ||
                            FERRY_TRY(scheduler::do_others_wait_for(first, nodes)))) {
     say("other jobs wait for nodes, so each node stays in the script's allocation until another "

@@ -27,6 +27,7 @@ struct Queue {
   std::set<std::string> first;     // the nodes of the job's first allocation
   std::set<std::string> names;     // of the user's allocations, pending or running
   std::optional<Instant> ends_at;  // the time limit of the first allocation, while that lasts
+  bool is_of_array = false;        // the first allocation is one job of an array
 };
 Question<Queue> queue_with(const std::string& first_allocation);
 
@@ -52,7 +53,11 @@ struct Request {
 };
 Question<std::string> submit(const Request& request);  // gives the allocation's id
 
-// An allocation that keeps no node ends.
+// The array then starts its next job beyond its limit, and never counts as a success.
+constexpr const char* why_arrays_stay_whole =
+    "Slurm takes a job of an array that shrinks for one that has failed";
+
+// An allocation that keeps no node ends. A job of an array is refused.
 Question<> shrink(const std::string& allocation, const std::set<std::string>& kept);
 
 // Cancels the pending allocations with these names. Blocks.

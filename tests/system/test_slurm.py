@@ -261,16 +261,16 @@ def test_a_request_for_a_node_ends_with_the_job(slurm):
     assert slurm.command("squeue", "-ht", "pending").stdout == ""
 
 
-def test_the_task_that_has_the_id_of_its_array_hands_back_a_node(slurm):
+def test_the_task_that_has_the_id_of_its_array_keeps_its_nodes(slurm):
     batch = Batch(slurm, "--array=0-1", "--nodes=2", "--exclusive", "--no-kill", "--wrap", f"""
         [ $SLURM_JOB_ID = $SLURM_ARRAY_JOB_ID ] || exec sh -c 'until [ -e stop ]; do sleep 0.1; done'
         exec ferry run -n 1 --spares 1 --hand-back {' '.join(map(str, TRAFFIC))} --until stop 2>ferry""")
     batch.wait_for(batch.nodes, "the job to run")
     spare = next(name for name, node in batch.nodes().items() if node["state"] == "spare")
     slurm.set_state(spare, "DRAIN")
-    batch.wait_for(lambda: re.search("handed .*back", batch.read("ferry")), "the hand-back")
-    assert f"handed {spare} back" in batch.read("ferry")
-    assert slurm.command("squeue", "-ho", "%D", "--jobs=1_0").stdout == "2\n"
+    batch.wait_for(lambda: re.search("handed .*back|stays in the", batch.read("ferry")), "the decision")
+    assert f"{spare} stays in the allocation, since Slurm takes a job of an array" in batch.read("ferry")
+    assert slurm.command("squeue", "-ho", "%D", "--jobs=1").stdout == "2\n2\n"
     batch.finish()
 
 

@@ -55,9 +55,12 @@ void Allocations::give_up_nodes(const Queue& queue, const Guard& guard) {
   for (const auto& [node, hand_back] : std::map(to_hand_back_)) {
     const std::string& name = spec_.nodes[node].name;
     const bool is_in_first = queue.first.contains(name);
-    if (is_in_first &&
-        (spec_.nodes[node].runs_batch_script ||
-         (left == 1 && (!hand_back.even_if_last || scheduler::signals_at_end_of_allocation())))) {
+    if (is_in_first && queue.is_of_array) {
+      say("{} stays in the allocation, since {}", name, scheduler::why_arrays_stay_whole);
+      to_hand_back_.erase(node);
+    } else if (is_in_first && (spec_.nodes[node].runs_batch_script ||
+                               (left == 1 && (!hand_back.even_if_last ||
+                                              scheduler::signals_at_end_of_allocation())))) {
       say("{} stays in the allocation, since {}", name,
           spec_.nodes[node].manages_steps       ? spec_.nodes[node].why_it_must_stay_on()
           : spec_.nodes[node].runs_batch_script ? "Slurm ends a job that loses its batch script"

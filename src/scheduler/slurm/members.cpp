@@ -247,7 +247,7 @@ Result<> exclude_from(const Member& waiting, std::span<const std::string> nodes)
 
 Result<> end_allocations(const std::vector<std::string>& allocations) {
   std::vector<std::string> scancel = {"scancel", "--quiet"};
-  scancel.insert(scancel.end(), allocations.begin(), allocations.end());
+  std::ranges::transform(allocations, std::back_inserter(scancel), slurm::job_argument);
   return allocations.empty() ? Result<>() : ask(slurm::order(scancel));
 }
 

@@ -69,15 +69,16 @@ Question<Fate> fate_of(const std::string& allocation) {
 
 Question<Queue> queue_with(const std::string& first_allocation) {
   const auto squeue =
-      own_jobs({"--format=%A %e %j %N", "--states=PENDING,CONFIGURING,RUNNING,SUSPENDED"});
+      own_jobs({"--format=%A %e %K %j %N", "--states=PENDING,CONFIGURING,RUNNING,SUSPENDED"});
   return read_as<Queue>(squeue, [first_allocation](std::string_view output) {
     Queue queue;
     for (const auto& words : slurm::rows_of_jobs(output)) {
-      if (words.size() < 3) continue;
-      queue.names.emplace(words[2]);
+      if (words.size() < 4) continue;
+      queue.names.emplace(words[3]);
       if (words[0] != first_allocation) continue;
       queue.first = slurm::parse_nodes(words.back());
       queue.ends_at = parse_time_limit(words[1]);
+      queue.is_of_array = words[2] != "N/A";
     }
     return queue;
   });
@@ -141,10 +142,18 @@ Question<std::string> submit(const Request& request) {
 // therefore lets a job shrink only once.
 Question<> shrink(const std::string& allocation, const std::set<std::string>& kept) {
   const std::string job = slurm::job_argument(allocation);
-  if (kept.empty()) return slurm::order({"scancel", job});
   const std::vector<std::string> names(kept.begin(), kept.end());
-  return slurm::order(
-      {"scontrol", "update", "JobId=" + job, "NodeList=" + compress_hostlist(names)});
+  const Question<> order = kept.empty() ? slurm::order({"scancel", job})
+                                        : slurm::order({"scontrol", "update", "JobId=" + job,
+                                                        "NodeList=" + compress_hostlist(names)});
+  const auto check = [](const Queue& queue) -> Result<> {
+    if (queue.is_of_array) return fail("{}", why_arrays_stay_whole);
+    if (queue.first.empty()) return fail("the job has no nodes any more");
+    return {};
+  };
+  return follow_up(
+      read_as<void>(queue_with(allocation), check),
+      [order](const Result<>& may_shrink) { return may_shrink ? order : Question<>(); });
 }
 
 Result<> cancel_by_name(const std::set<std::string>& names, bool running_ones_too) {
