@@ -3,19 +3,32 @@
 #include <thread>
 
 #include "base/timeouts/image.h"
+#include "image/seccomp_filters.h"
 #include "image/source/freezer.h"
 #include "image/trace/call_gate.h"
 
 namespace ferry::image {
 namespace {
 
-Result<> while_stopped(Process& rank, const std::function<Result<>(int)>& work) {
+Result<> while_stopped(Process& rank,
+                       const std::function<Result<>(const std::vector<int>&)>& work) {
   FERRY_TRY(rank.state().identity);
   Freezer freezer(rank.state());
   FERRY_TRY(freezer.stop());
-  Result<> done = freezer.trace([&] { return work(freezer.tree().host_pids().front()); });
+  Result<> done = freezer.trace([&] { return work(freezer.tree().host_pids()); });
   freezer.thaw();
   return done;
+}
+
+// A filter sees each held call as one with the number -1, and may fail it or kill the process.
+Result<> check_unfiltered(const std::vector<int>& pids) {
+  for (const int pid : pids) {
+    for (const int thread : FERRY_TRY(list_proc(pid, "task"))) {
+      if (count_foreign_filters(thread, FERRY_TRY(read_proc(thread, "status"))) != 0)
+        return fail("a rank has a seccomp filter, under which the gate cannot hold a call");
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -27,8 +40,9 @@ Gate& gate_of(Process& rank) {
 Result<> close_gate(Process& rank, const GatePlaces& places, bool may_be_slow) {
   // The gate would hold the driver's thread in the middle of a checkpoint.
   if (rank.state().gpu->has_cuda) return fail("a rank uses a GPU");
-  return while_stopped(rank, [&](int pid) -> Result<> {
-    if (!may_be_slow && !CallGate::can_exempt(pid))
+  return while_stopped(rank, [&](const std::vector<int>& pids) -> Result<> {
+    FERRY_TRY(check_unfiltered(pids));
+    if (!may_be_slow && !CallGate::can_exempt(pids.front()))
       return fail(
           "before Linux 6.4 the gate slows every message; --method waves uses it all the same");
     gate_of(rank).close(places, rank.state().identity->clocks);
@@ -53,7 +67,7 @@ Result<> check_gates_keep_up(std::span<const Gate* const> group, std::uint64_t y
 Result<> open_gate(Process& rank) {
   Gate& gate = gate_of(rank);
   if (!gate.is_closed()) return {};
-  Result<> opened = while_stopped(rank, [&](int) -> Result<> {
+  Result<> opened = while_stopped(rank, [&](const auto&) -> Result<> {
     gate.open();
     return {};
   });

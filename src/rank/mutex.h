@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <mutex>
 
+#include "base/own_locks.h"
+
 // ThreadSanitizer sees this library's calls of the C library, but not its atomics. These tell it of
 // the lock. They are null in any other program.
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
@@ -18,7 +20,11 @@ namespace ferry::rank {
 class Mutex {
  public:
   bool try_lock() {
-    if (held_.exchange(true, std::memory_order_acquire)) return false;
+    own_locks.enter();
+    if (held_.exchange(true, std::memory_order_acquire)) [[unlikely]] {
+      own_locks.leave();
+      return false;
+    }
     if (&__tsan_acquire != nullptr) [[unlikely]]
       __tsan_acquire(this);
     return true;
@@ -38,6 +44,7 @@ class Mutex {
     if (wanted_.load(std::memory_order_relaxed) != 0) [[unlikely]] {
       wake_sleepers();
     }
+    own_locks.leave();
   }
 
  private:

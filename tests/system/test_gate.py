@@ -156,6 +156,44 @@ def test_a_blocked_sigsys_stays_pending_until_the_program_takes_it(ferry, namesp
     mates.job.wait().ok()
 
 
+HANDLE_SIGUSR1 = """
+import select, signal
+taken, notes = os.pipe2(os.O_NONBLOCK)
+signal.signal(signal.SIGUSR1, lambda *_: None); signal.set_wakeup_fd(notes)"""
+# The thread raises the library's count of its locks, which it finds by GuestState's own_locks.
+WAIT_WITHIN_A_LOCK = """
+libc.pthread_self.restype = ctypes.c_uint64
+distance = ctypes.c_int64.from_address(0x2000_2040_0000 + 32).value
+locks = (ctypes.c_uint32 * 2).from_address(libc.pthread_self() + distance)
+locks[0] += 1
+for count in range(3):
+    print("locked", flush=True)
+    while not locks[1]: pass
+    locks[1] = 0
+assert not select.select([taken], [], [], 0)[0]
+locks[0] -= 1
+os.getppid()
+assert os.read(taken, 9) == bytes([signal.SIGUSR1] * 3)
+print("handled", flush=True)
+"""
+
+
+def test_a_signal_waits_until_its_thread_has_left_the_librarys_lock(ferry, namespaces):
+    mates = Mates(ferry, program="in_step.py")
+    mates.run_in_all(HANDLE_SIGUSR1)
+    mates.wait_for_steps()
+    drain = mates.part("host0", "host1")
+    mates.run_in_all(WAIT_WITHIN_A_LOCK)
+    for count in range(1, 4):
+        mates.job.wait_for_output("locked", count * RANKS)
+        send_signal([rank["pid"] for rank in mates.job.status()["ranks"]], signal.SIGUSR1)
+    mates.job.wait_for_output("handled", RANKS)
+    mates.go_on(drain).ok()
+    assert "the gate holds" not in mates.log()
+    mates.run_in_all("sys.exit()")
+    mates.job.wait().ok()
+
+
 def test_without_the_gate_the_same_ranks_see_their_parting(ferry, namespaces):
     mates = Mates(ferry)
     drain = mates.part("host0", "host1", *PARTED)

@@ -68,6 +68,7 @@ struct FileUsage {
   Address first_link_map = 0;  // of the dynamic loader
   Address trampoline = 0;      // see trace/trampoline_code.h
   Address loader_hook = 0;     // see loader_hook/hook.h
+  std::int64_t own_locks = 0;  // their distance from the thread pointer; see base/own_locks.h
   std::uint64_t has_installed_guards = 0;
   // Walks under way in the C library, which keeps real numbers in them.
   std::uint32_t tree_walks = 0;

@@ -5,10 +5,20 @@
 #include "base/catching.h"
 #include "base/log.h"
 #include "base/timeouts/image.h"
+#include "image/file_ids/guest_memory.h"
 #include "image/gate/rules.h"
 #include "image/threads/lone_thread.h"
 
 namespace ferry::image {
+namespace {
+
+std::optional<std::int64_t> find_own_locks(int thread) {
+  const Result<RemoteMemory> memory = RemoteMemory::open(thread);
+  const std::optional<GuestMemory> guest = memory ? GuestMemory::find(*memory) : std::nullopt;
+  return guest ? std::optional(guest->usage().own_locks) : std::nullopt;
+}
+
+}  // namespace
 
 std::optional<GatePlaces> Gate::places() const {
   const std::scoped_lock lock(mutex_);
@@ -67,7 +77,8 @@ void Gate::close(GatePlaces places, const ClockOffsets& clocks) {
       [clocks](int pid, int thread, Duration slept) {
         const Stop stop{read_clocks(clocks).monotonic, slept};
         return catching([&] { return release_lone_thread(pid, thread, stop); });
-      });
+      },
+      find_own_locks);
   const std::scoped_lock lock(mutex_);
   places_ = std::move(places);
   is_holding_ = false;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "image/file_ids/loader.h"
+#include "image/files/devices.h"
 #include "image/files/notes.h"
 #include "image/local/in_time.h"
 #include "image/local/paths.h"
@@ -77,10 +78,11 @@ bool leads_to_shared(int root, const std::string& path, bool follows, const Gate
     return target &&
            leads_to_shared(root, real_path_of_open(target), false, table, is_above_missing);
   }
+  if (is_within(real, "/dev/infiniband")) return true;
+  // A rank that was held with another device open could not move.
+  if (S_ISCHR(status.st_mode)) return is_stateless_device(status.st_rdev);
   return place_at(real, table).shares_files || is_within(real, "/sys") ||
-         is_within(real, "/dev/infiniband") ||
-         (!is_above_missing &&
-          (is_within(real, "/proc") || (S_ISCHR(status.st_mode) && is_within(real, "/dev"))));
+         (!is_above_missing && is_within(real, "/proc"));
 }
 
 // The agent is not "self" in the rank's /proc, and so cannot look these up.

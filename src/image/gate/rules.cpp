@@ -1,6 +1,7 @@
 #include "image/gate/rules.h"
 
 #include <fcntl.h>
+#include <linux/netlink.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -94,8 +95,9 @@ bool may_pass_gate(const SystemCall& call, const GatePlaces& places) {
       return (arguments[3] & MAP_ANONYMOUS) != 0 || (arguments[3] & MAP_TYPE) == MAP_PRIVATE ||
              is_device_or_memfd(name_of_descriptor(call, 4)) ||
              is_ranks_own(name_of_descriptor(call, 4));
-    case SYS_socket:
-      return static_cast<int>(arguments[0]) == AF_NETLINK;
+    case SYS_socket:  // any other would keep the rank from moving while it is held at its next call
+      return static_cast<int>(arguments[0]) == AF_NETLINK &&
+             static_cast<int>(arguments[2]) == NETLINK_RDMA;
     case SYS_bind:
       return is_to_peer_or_kernel(thread, arguments[1]);
     case SYS_sendto:

@@ -16,6 +16,7 @@ struct FileUse {
   std::string path;
   std::uint64_t device = 0;
   bool writes = false;
+  bool has_descriptor = false;
 };
 
 // The link of a descriptor or a mapping in /proc has the rights with which the file was opened.
@@ -45,8 +46,8 @@ class GroupUses {
       // It can move only after the listing, whose next call would be held.
       if (S_ISDIR(status.st_mode) && leading_number(value_after(details(), "pos")) != 0)
         return fail("rank {} is listing {}", rank, name);
-      uses_.emplace(status.st_ino,
-                    FileUse{rank, name, status.st_dev, was_opened_for_writing(link)});
+      uses_.emplace(status.st_ino, FileUse{rank, name, status.st_dev, was_opened_for_writing(link),
+                                           S_ISREG(status.st_mode)});
     }
     return {};
   }
@@ -69,17 +70,19 @@ class GroupUses {
 
   // On overlayfs and btrfs, a mapping may show another device than a descriptor does.
   Result<> check() const {
-    for (const auto& [inode, writer] : uses_) {
-      if (!writer.writes) continue;
-      if (watcher_)
-        return fail("rank {} writes {}, and rank {} watches files", writer.rank, writer.path,
-                    *watcher_);
+    for (const auto& [inode, one] : uses_) {
+      if (one.writes && watcher_)
+        return fail("rank {} writes {}, and rank {} watches files", one.rank, one.path, *watcher_);
+      if (!one.writes && !one.has_descriptor) continue;
       for (auto [next, end] = uses_.equal_range(inode); next != end; ++next) {
         const FileUse& other = next->second;
-        if (other.rank != writer.rank &&
-            (other.device == writer.device || other.path == writer.path))
-          return fail("rank {} writes {}, which rank {} has open too", writer.rank, writer.path,
-                      other.rank);
+        if (other.rank == one.rank || (other.device != one.device && other.path != one.path))
+          continue;
+        // What a script adds to input would reach only the ranks on one node.
+        if (one.writes || (other.has_descriptor && !other.writes)) {
+          return fail("rank {} {} {}, which rank {} has open too", one.rank,
+                      one.writes ? "writes" : "reads", one.path, other.rank);
+        }
       }
     }
     return {};

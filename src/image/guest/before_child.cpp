@@ -62,9 +62,17 @@ bool write_to_keeper(char request) {
 
 }  // namespace
 
+void wait_at_gate() {
+  const KeptErrno kept;
+  syscall(SYS_fchdir, -1);
+}
+
+// Within fork() the thread has every lock of malloc, without which the rank cannot flush. So a gate
+// must hold it before that.
 void before_child() {
   fork_gate::pass();
   before_new_pid();
+  wait_at_gate();
 }
 
 // A move between the two looks would show two namespaces.

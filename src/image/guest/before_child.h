@@ -2,6 +2,9 @@
 
 namespace ferry::image {
 
+// Makes a call that a closed gate holds, and that otherwise only fails. It leaves errno alone.
+void wait_at_gate();
+
 // Waits at the fork gate, and until the next pid is in the rank's range. It leaves errno alone.
 void before_child();
 

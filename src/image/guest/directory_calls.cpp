@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "image/guest/before_child.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
@@ -105,17 +106,10 @@ int compare_entries(const void* one, const void* other) {
   return known_position(directory, first.fts_name) - known_position(directory, second.fts_name);
 }
 
-// A rank cannot move during a walk, so a closed gate must hold it before one. A gate holds this
-// call, which otherwise only fails.
-void wait_at_gate() {
-  const KeptErrno kept;
-  syscall(SYS_fchdir, -1);
-}
-
 // The order is set after the open, so that the roots keep theirs.
 template <class Open>
 auto* open_walk(char* const* roots, Open open) {
-  wait_at_gate();
+  wait_at_gate();  // a rank cannot move during a walk
   begin_tree_walk();
   for (char* const* root = roots; *root != nullptr; ++root) revalidate_if_needed(AT_FDCWD, *root);
   auto* const walk = open();

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "base/own_locks.h"
 #include "image/guest/kept_errno.h"
 #include "image/trace/trampoline_code.h"
 
@@ -38,6 +39,8 @@ GuestState* map_state() {
   inherit_table(state->ids);
   state->usage = {FileUsage::valid, reinterpret_cast<Address>(_r_debug.r_map),
                   reinterpret_cast<Address>(&ferry_trampoline)};
+  state->usage.own_locks =
+      reinterpret_cast<char*>(&own_locks) - static_cast<char*>(__builtin_thread_pointer());
   return state;
 }
 

@@ -138,39 +138,27 @@ void CallGate::hand_over(int thread) {
   if (entry && entry.mapped().stage >= Stage::held) std::ignore = trace(PTRACE_CONT, thread);
 }
 
-long CallGate::call_off(int thread, int wait_status) {
+long CallGate::call_off(int process, int thread, int wait_status) {
   const int signal = WSTOPSIG(wait_status);
-  unblock_put_off(thread);
-  if (signal != call_stop_signal && !is_dispatch_stop(thread, signal)) return signal;
+  if (signal != call_stop_signal && !is_dispatch_stop(thread, signal)) {
+    if (put_off_.has_come_back(thread) || !may_put_off(thread, signal)) return signal;
+    return put_off_.take(process, thread) ? 0 : signal;
+  }
   if (call_stop_of(thread).op != PTRACE_SYSCALL_INFO_EXIT) rewind_call(thread);
   return 0;
 }
 
 void CallGate::undo_changes(int thread) {
   set_dispatch(thread, {});
-  unblock_put_off(thread);
+  put_off_.send_all(thread);
 }
 
-// A handler that interrupts the library and is then held would keep the library's lock, and the
-// rank could move neither on nor back. So a signal that finds the thread of an MPI process between
-// calls stays pending, until that thread's next call or stop. A runtime that signals its own
-// threads waits for their handlers, so those run at once.
-bool CallGate::puts_off(int id, int signal) {
+// A runtime that signals its own threads waits for their handlers, so those run at once.
+bool CallGate::may_put_off(int id, int signal) const {
   constexpr std::array faults{SIGSEGV, SIGBUS, SIGILL, SIGTRAP, SIGFPE, SIGSYS};
-  std::uint64_t blocked = 0;
-  if (lets_all_pass_ || std::ranges::count(faults, signal) > 0 ||
-      signal_of(id).si_code == SI_TKILL ||
-      (signal_set_of(id, "SigCgt") & signal_bit(signal)) == 0 ||
-      !trace(PTRACE_GETSIGMASK, id, sizeof blocked, &blocked))
-    return false;
-  own_masks_.try_emplace(id, blocked);
-  blocked |= signal_bit(signal);
-  return trace(PTRACE_SETSIGMASK, id, sizeof blocked, &blocked).has_value();
-}
-
-bool CallGate::unblock_put_off(int id) {
-  const auto own = own_masks_.extract(id);
-  return own && trace(PTRACE_SETSIGMASK, id, sizeof(std::uint64_t), &own.mapped());
+  return !lets_all_pass_ && std::ranges::count(faults, signal) == 0 &&
+         signal_of(id).si_code != SI_TKILL &&
+         (signal_set_of(id, "SigCgt") & signal_bit(signal)) != 0;
 }
 
 bool CallGate::take_report(int id, int wait_status) {
@@ -180,6 +168,7 @@ bool CallGate::take_report(int id, int wait_status) {
   const int signal = WSTOPSIG(wait_status);
   if (!WIFSTOPPED(wait_status)) {
     threads_.erase(found);
+    put_off_.forget(id);
   } else if (wait_status >> 16 == PTRACE_EVENT_STOP) {
     on_stop(id, thread, signal);
   } else if (signal != call_stop_signal) {
@@ -233,9 +222,9 @@ void CallGate::on_call_entry(int id, Thread& thread) {
   SystemCall call = call_in(id, registers);
   if (call_stop_of(id).arch != AUDIT_ARCH_X86_64) call.number = UINT64_MAX;
   Process& process = processes_[thread.process];
-  thread.stands_before_call = registers.rip != process.own_call && unblock_put_off(id);
-  if (thread.stands_before_call || !passes(call)) {
-    thread.stage = thread.stands_before_call ? Stage::entering : Stage::turned_away;
+  put_off_.send_if_unlocked(id);
+  if (!passes(call)) {
+    thread.stage = Stage::turned_away;
     rewind_call(id);
     return stop_again(id);
   }
@@ -266,9 +255,9 @@ void CallGate::on_signal(int id, Thread& thread, int signal) {
       static_cast<std::int64_t>(registers.orig_rax) >= 0 && registers.rip != own_call;
   const bool may_be_cut_short = ends_call && static_cast<std::int64_t>(registers.rax) > 0;
   if (may_be_cut_short && ignores(id, signal)) return stop_again(id);
-  if (own_call == 0 || ends_call || thread.stands_before_call || !puts_off(id, signal))
-    unblock_put_off(id);
-  follow_calls(id, thread, signal);  // the kernel queues a blocked signal again
+  const bool is_put_off =
+      !put_off_.has_come_back(id) && may_put_off(id, signal) && put_off_.take(thread.process, id);
+  follow_calls(id, thread, is_put_off ? 0 : signal);
 }
 
 void CallGate::follow_calls(int id, Thread& thread, long signal) {
@@ -279,7 +268,7 @@ void CallGate::follow_calls(int id, Thread& thread, long signal) {
 bool CallGate::try_exempting(int id, Thread& thread) {
   const auto [own_call, may_exempt] = processes_[thread.process];
   std::uint64_t blocked = 0;
-  if (own_call == 0 || !may_exempt || lets_all_pass_ ||
+  if (own_call == 0 || !may_exempt || lets_all_pass_ || put_off_.has(id) ||
       !trace(PTRACE_GETSIGMASK, id, sizeof blocked, &blocked) ||
       (blocked & signal_bit(SIGSYS)) != 0)
     return false;

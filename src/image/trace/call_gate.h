@@ -13,6 +13,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "image/trace/put_off_signals.h"
 
 namespace ferry::image {
 
@@ -28,8 +29,10 @@ class CallGate {
   // For a thread that has been handed over: undoes the interruption of its call, and admits it.
   using Repair = std::function<Result<>(int process, int thread, Duration slept)>;
 
-  CallGate(Judge may_pass, Repair repair)
-      : may_pass_(std::move(may_pass)), repair_(std::move(repair)) {}
+  CallGate(Judge may_pass, Repair repair, PutOffSignals::FindLocks find_locks)
+      : may_pass_(std::move(may_pass)),
+        repair_(std::move(repair)),
+        put_off_(std::move(find_locks)) {}
 
   static std::unique_ptr<CallGate>& of_this_thread();  // null if it has none
   static bool can_exempt(int stopped_thread);  // whether the kernel lets the library's polls by
@@ -42,7 +45,7 @@ class CallGate {
   // The thread then reports a PTRACE_EVENT_STOP, perhaps after other stops. The caller passes those
   // to call_off(), and delivers the signal that it returns.
   void hand_over(int thread);
-  long call_off(int thread, int wait_status);
+  long call_off(int process, int thread, int wait_status);
   void undo_changes(int thread);  // once it has stopped
 
   bool take_report(int thread, int wait_status);  // false if the thread is not the gate's
@@ -61,8 +64,7 @@ class CallGate {
     int process = 0;
     Stage stage = Stage::running;
     bool is_exempting = false;
-    bool stands_before_call = false;  // to take the signals that were put off
-    std::uint64_t call = 0;           // the last that has passed
+    std::uint64_t call = 0;  // the last that has passed
     Instant called_at = Clock::now();
   };
   struct Process {
@@ -77,16 +79,15 @@ class CallGate {
   void on_stop(int id, Thread& thread, int signal);
   bool passes(const SystemCall& call) const { return lets_all_pass_ || may_pass_(call); }
   static void follow_calls(int id, Thread& thread, long signal = 0);
-  bool puts_off(int id, int signal);
-  bool unblock_put_off(int id);
+  bool may_put_off(int id, int signal) const;
   bool try_exempting(int id, Thread& thread);
 
   Judge may_pass_;
   Repair repair_;
+  PutOffSignals put_off_;
   bool lets_all_pass_ = false;
   std::map<int, Thread> threads_;
   std::map<int, Process> processes_;
-  std::map<int, std::uint64_t> own_masks_;  // of the threads in which the gate blocks signals
 };
 
 }  // namespace ferry::image

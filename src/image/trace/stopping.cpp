@@ -225,7 +225,7 @@ Result<> Tracee::await_stops(std::vector<int> interrupted, Instant began, int re
       FERRY_TRY(wait_a_little(threads.front(), began));
     } else if (WIFSTOPPED(status) && status >> 16 != PTRACE_EVENT_STOP) {
       // A signal came first. The thread takes it, and stops before it runs the handler.
-      const long signal = gate ? gate->call_off(thread, status) : WSTOPSIG(status);
+      const long signal = gate ? gate->call_off(pid_, thread, status) : WSTOPSIG(status);
       std::ignore = trace(PTRACE_INTERRUPT, thread);
       std::ignore = trace(PTRACE_CONT, thread, 0L, signal);
     } else if (WIFSTOPPED(status)) {

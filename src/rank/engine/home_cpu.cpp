@@ -10,9 +10,7 @@
 
 namespace ferry::rank {
 
-// Signals wait, since a child that a handler started would inherit the single CPU. A closed gate
-// does not see these calls, and may itself unblock a signal meanwhile, so only what is blocked here
-// is unblocked again.
+// Signals wait, since a child that a handler started would inherit the single CPU.
 void return_to_home_cpu() {
   const std::uint64_t home = replay_control.home_cpu;
   if (static_cast<std::uint64_t>(sched_getcpu()) == home ||
@@ -24,13 +22,12 @@ void return_to_home_cpu() {
   if (!CPU_ISSET(home, &allowed)) return forget_home_cpu();
   cpu_set_t only_home{};
   CPU_SET(home, &only_home);
-  std::uint64_t waiting = UINT64_MAX;
+  const std::uint64_t waiting = UINT64_MAX;
   std::uint64_t blocked = 0;
   own_call(SYS_rt_sigprocmask, SIG_BLOCK, &waiting, &blocked, sizeof waiting);
   if (own_call(SYS_sched_setaffinity, 0, sizeof only_home, &only_home) == 0)
     own_call(SYS_sched_setaffinity, 0, sizeof allowed, &allowed);
-  waiting &= ~blocked;
-  own_call(SYS_rt_sigprocmask, SIG_UNBLOCK, &waiting, 0, sizeof waiting);
+  own_call(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, 0, sizeof blocked);
 }
 
 }  // namespace ferry::rank

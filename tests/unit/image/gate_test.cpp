@@ -296,36 +296,50 @@ ready(); served.wait(); os.mkdir(local + '/new'); print('done'))",
   EXPECT_EQ(hosted.read_line(), "done");
 }
 
-// The handler might find the library's lock taken, and be held with it.
-TEST_F(ClosedGate, PutsOffAHandlerUntilTheNextCallOrItsOpening) {
+// The program makes no system call between the signals.
+TEST_F(ClosedGate, RunsEachHandlerAtOnce) {
   Hosted hosted = start_gated(fmt::format(R"(
 code = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE, prot=7)
 code.write(b'\xb8\x6e\0\0\0\x0f\x05' + ({}).to_bytes(8, 'little') + b'\xc3')
 poll = ctypes.CFUNCTYPE(ctypes.c_long)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
-stage, handled = ctypes.c_int(), []
-signal.signal(signal.SIGUSR1, lambda *_: handled.append(stage.value))
-ready(); next(); print(ctypes.addressof(stage)); poll(); stage.value = 1
-while stage.value == 1: poll()
-os.getppid()
-while not handled: poll()
-stage.value = 3
-while len(handled) < 2: poll()
-print(handled, signal.pthread_sigmask(signal.SIG_BLOCK, [])))",
+handled = ctypes.c_int(-1)
+def count(*_): handled.value += 1
+signal.signal(signal.SIGUSR1, count)
+ready(); next(); print(ctypes.addressof(handled)); poll(); handled.value = 0
+while handled.value < 3: poll()
+print(signal.pthread_sigmask(signal.SIG_BLOCK, [])))",
                                           own_call_mark));
   step(hosted);
-  const int pid = hosted.process->pid();
-  const Address stage = leading_number(hosted.read_line());
-  const RemoteMemory memory = must(RemoteMemory::open(pid));
-  const auto signal_in = [&](int awaited) {
-    while (must(memory.load<int>(stage)) != awaited) usleep(1000);
-    kill(pid, SIGUSR1);
-    await_in(proc_path(pid, "status"), "SigBlk:\t0000000000000200");
-  };
-  signal_in(1);
-  must(memory.store(stage, 2));
-  signal_in(3);
-  must(open_gate(*hosted.process));
-  EXPECT_EQ(hosted.read_line(), "[2, 3] set()");
+  const Address handled = leading_number(hosted.read_line());
+  const RemoteMemory memory = must(RemoteMemory::open(hosted.process->pid()));
+  for (int count = 0; count < 3; ++count) {
+    const Instant end = Clock::now() + timeout_milliseconds * 1ms;
+    while (must(memory.load<int>(handled)) != count && Clock::now() < end) usleep(1000);
+    ASSERT_EQ(must(memory.load<int>(handled)), count);
+    kill(hosted.process->pid(), SIGUSR1);
+  }
+  EXPECT_EQ(hosted.read_line(), "set()");
+}
+
+TEST_F(ClosedGate, HoldsWhatWouldKeepTheRankFromMoving) {
+  for (const char* call :
+       {"socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)", "os.open('/dev/ptmx', os.O_RDWR)"}) {
+    Hosted hosted = start_gated(fmt::format(
+        "ready(); next(); os.open('/dev/null', 0); print('passed'); kept = {}; next()", call));
+    step(hosted);
+    EXPECT_EQ(hosted.read_line(), "passed");
+    await_hold(hosted);
+    move(hosted);
+  }
+}
+
+TEST_F(ClosedGate, DoesNotCloseUnderASeccompFilter) {
+  const Hosted hosted = start(R"(
+seccomp = ctypes.CDLL('libseccomp.so.2'); seccomp.seccomp_init.restype = ctypes.c_void_p
+assert seccomp.seccomp_load(ctypes.c_void_p(seccomp.seccomp_init(0x7fff0000))) == 0
+ready(); next())");
+  EXPECT_THAT(error_of(close_gate(*hosted.process, places())), HasSubstr("seccomp filter"));
+  EXPECT_FALSE(gate_of(*hosted.process).is_closed());
 }
 
 TEST_F(ClosedGate, MakesEachCallOnceWhileItOpensClosesAndMoves) {
@@ -374,13 +388,15 @@ TEST_F(ClosedGate, BeforeLinux64ClosesOnlyIfItMayBeSlow) {
   EXPECT_EQ(hosted.read_line(), "done");
 }
 
-TEST_F(ClosedGate, PartsOnlyRanksThatShareNoWrittenFile) {
+TEST_F(ClosedGate, PartsOnlyRanksThatShareNoOpenFile) {
   local.write("file", "text");
   const std::string reads = "file = open(local + '/file')";
   const std::string writes = "file = open(local + '/file', 'a')";
   const std::string maps =
       "with open(local + '/file', 'r+') as file: address = libc.mmap(0, 4, 1, ";
-  EXPECT_EQ(parting_of(reads, reads), "no error");
+  EXPECT_THAT(parting_of(reads, reads), HasSubstr("rank 0 reads"));
+  const std::string maps_to_read = maps + "mmap.MAP_PRIVATE, file.fileno(), 0)";
+  EXPECT_EQ(parting_of(maps_to_read, reads), "no error");
   EXPECT_EQ(parting_of(writes, "file = open(local + '/other', 'w')"), "no error");
   EXPECT_EQ(parting_of("file = open(shared + '/x', 'a')", "file = open(shared + '/x', 'a')"),
             "no error");
