@@ -53,8 +53,8 @@ bool is_sound(const protocol::Offer& offer) {
   const NodeId node_count = offer.spec.node_count();
   return offer.nodes.first < offer.nodes.end && offer.nodes.end <= node_count &&
          has_sound_programs(offer.spec) &&
-         std::ranges::all_of(
-             offer.spec.first_nodes, [&](NodeId node) { return node < node_count; });
+         std::ranges::all_of(offer.spec.first_nodes,
+                             [&](NodeId node) { return node < node_count; });
 }
 
 // Checks that the call was meant for this node. A process that has taken the port of a dead node
@@ -279,7 +279,7 @@ void Daemon::handle_home(const net::Callee& callee, ConnectionPointer connection
     return connection->send(net::Topic::home, home::Message(home::Refused{objection->reason}));
   home_.adopt(std::move(connection), {callee.job, key_.for_job(callee.job)}, *hello);
   show_return_duty();
-  is_done_ |= is_its_job && !job_;  // it was started for this caller
+  is_done_ |= is_its_job && !job_ && !hello->is_early;  // it was started for this caller
 }
 
 void Daemon::consider(const net::Callee& callee, ConnectionPointer connection,

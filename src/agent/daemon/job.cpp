@@ -71,7 +71,7 @@ Job::Parts::Parts(net::Loop& loop, protocol::Offer offer, const net::Credentials
   output.on_settled([this] { leave_if_finished(); });
   mesh.on_trouble([this](NodeId node, const Error& error) { log_trouble(node, error); });
   serve_commands();
-  home_service.begin_job(spec, context.self, {credentials, permit}, !rejoins);
+  home_service.begin_job(spec, context.self, {credentials, permit}, !rejoins, early_host());
   check_contact_later();
   keep_time_limit();
 }
@@ -82,6 +82,21 @@ void Job::Parts::log_trouble(NodeId node, const Error& error) {
   next_trouble_line[node] = Clock::now() + timeouts::connection_warning_interval;
   log_warning("no connection to {}: {}",
               node < spec.node_count() ? spec.nodes[node].name : "the launcher", error.message);
+}
+
+home::EarlyHost Job::Parts::early_host() {
+  const auto rank_processes = [this] {
+    std::vector<int> pids;
+    for (const protocol::RankReport& report : ranks.reports()) {
+      const auto process = ranks.process(report.rank);
+      if (!report.exited && process) pids.push_back(process->keeper_pid());
+    }
+    return pids;
+  };
+  return {[this] { return moves.is_busy(); }, rank_processes, memory_gauge(context),
+          [this](std::string text) {
+            tree.record(Note{Note::Kind::outdated, std::move(text), true});
+          }};
 }
 
 Tree::Handlers Job::Parts::tree_handlers() {

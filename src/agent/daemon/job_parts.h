@@ -29,6 +29,7 @@ struct Job::Parts {
   Parts(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
         Incarnation incarnation, home::Service& service, net::Task over);
   void log_trouble(NodeId node, const Error& error);
+  home::EarlyHost early_host();
   Tree::Handlers tree_handlers();
   void hear_of_hold(const protocol::ledger::Entry& entry);
   void use_machine(const protocol::ledger::Replacement& replacement);

@@ -2,7 +2,7 @@
 
 #include "agent/home/left_seals.h"
 #include "agent/home/traces.h"
-#include "image/local/early_list.h"
+#include "image/home/early_copies.h"
 #include "image/local/in_time.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
@@ -83,7 +83,7 @@ void DiskProofs::write(const ReceiptOrder& order, const image::home::Recipient::
       give_earlier_receipts_back(receipt);
     const bool has_receipt = is_kept && local::write_receipt(receipt.root, receipt.id);
     if (!is_kept) local::remove_receipt(receipt.root, receipt.id);
-    local::remove_early_list(receipt.root, id);
+    image::home::close_early_list(receipt.root, id, is_kept || summary.needs_store);
     local::remove_seal(receipt.root, id);
     if (const auto found = whereabouts_of(receipt.root, HasReceipt{has_receipt}))
       summary.whereabouts.push_back(*found);

@@ -5,7 +5,6 @@
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_log.h"
 #include "agent/home/traces.h"
-#include "image/home/early_copies.h"
 #include "image/local/in_time.h"
 #include "image/local/paths.h"
 
@@ -75,11 +74,17 @@ StoreEntries stores_for_others(std::optional<JobId> job, const std::string& self
 Inbox::Address with_surroundings(Inbox::Address address, const std::string& self) {
   constexpr const char* subject = ".news";
   address.news_prefix = record_path(address.job, address.first_node, subject);
-  address.find_others_news_prefixes = [own = address.job, node = address.first_node] {
+  address.find_others_news_prefixes = [own = address.job,
+                                       here = address.first_node](const std::string& node) {
     std::vector<std::string> prefixes;
-    const auto away = image::local::in_time([node] { return find_jobs_away_from(node); });
-    for (const JobId job : away.value_or(std::set<JobId>())) {
-      if (job != own) prefixes.push_back(record_path(job, node, subject));
+    std::set<JobId> away = image::local::in_time([node] {
+                             return find_jobs_away_from(node);
+                           }).value_or(std::set<JobId>());
+    for (const StoreEntry& store : stores_for_others({}, here)) {
+      if (store.first_node == node) away.insert(store.job);
+    }
+    for (const JobId job : away) {
+      if (job != own) prefixes.push_back(record_path(job, here, subject));
     }
     return prefixes;
   };
@@ -167,13 +172,24 @@ void Inbox::take(const std::string& self, Address address, ReceiptOrder order,
       std::move(done));
 }
 
-void Inbox::receive_early(JobId job, const std::string& self, std::shared_ptr<Stream> stream,
-                          OnDone done) {
+void Inbox::receive_early(EarlyPlace place, std::shared_ptr<Stream> stream, OnDone done) {
   if (!worker_) worker_.emplace(loop_, net::ThreadStart::with_first_work);
   worker_->run(
-      [id = image::local::seal_id(job, self), stream = std::move(stream)]() -> Result<Summary> {
+      [place = std::move(place), stream = std::move(stream)]() -> Result<Summary> {
         const auto at_point = [](std::string_view point) { HoldPoint::block(point); };
-        return Summary{.paths = FERRY_TRY(image::home::take_early_copies(id, *stream, at_point))};
+        FERRY_TRY(image::home::take_early_copies(place.root, place.id, place.neighbours, *stream,
+                                                 at_point));
+        return Summary();
+      },
+      std::move(done));
+}
+
+void Inbox::tend_early(EarlyPlace place, OnDone done) {
+  if (!worker_) worker_.emplace(loop_, net::ThreadStart::with_first_work);
+  worker_->run(
+      [place = std::move(place)]() -> Result<Summary> {
+        return Summary{.paths = FERRY_TRY(
+                           image::home::tend_early_copies(place.root, place.id, place.neighbours))};
       },
       std::move(done));
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/home/disk_proofs.h"
+#include "image/home/early_copies.h"
 #include "image/home/parcel.h"
 #include "net/file_worker.h"
 #include "protocol/home/messages.h"
@@ -20,9 +21,15 @@ class Inbox {
                std::shared_ptr<Stream> stream, OnDone done);
   void take(const std::string& self, Address address, protocol::home::ReceiptOrder order,
             std::shared_ptr<const image::home::Parcel> parcel, OnDone done);
-  // No return begins before this has ended, but it does not make the inbox busy.
-  void receive_early(JobId job, const std::string& self, std::shared_ptr<Stream> stream,
-                     OnDone done);
+  // No return begins before one of these has ended, but they do not make the inbox busy. The
+  // summary of the second has the paths that it has withdrawn.
+  struct EarlyPlace {
+    std::string root;
+    image::local::MarkId id = 0;
+    image::home::EarlyNeighbours neighbours;
+  };
+  void receive_early(EarlyPlace place, std::shared_ptr<Stream> stream, OnDone done);
+  void tend_early(EarlyPlace place, OnDone done);
   void look_for(protocol::home::Traces traces, OnDone done);
 
   void forget(JobId job);

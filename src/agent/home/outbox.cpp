@@ -324,12 +324,15 @@ void Outbox::survey(Item& item) {
       round.authority.credentials.job != item.outcome.job || round.gather.precedes_launcher;
   const auto decoys = is_recovery ? local::Decoys::are_ignored : local::Decoys::count;
   worker().run(
-      [store = item.store, roots = item.roots, decoys]() -> Result<Parcel> {
+      [store = item.store, roots = item.roots, decoys,
+       was_left = item.was_left]() -> Result<Parcel> {
         std::vector<local::StoredRoot> needed = roots;
         std::erase_if(needed, std::bind_front(&local::Store::can_do_without, store));
         for (const local::StoredRoot& root : needed) FERRY_TRY(set_superseded_files_aside(root));
         Result<Parcel> parcel = image::home::survey(needed, decoys);
-        if (parcel) sync_changes(*parcel);
+        if (!parcel) return parcel;
+        sync_changes(*parcel);
+        for (image::home::SurveyedRoot& root : *parcel) root.versions.was_cut_off = was_left;
         return parcel;
       },
       [this, &item](Result<Parcel> parcel) {

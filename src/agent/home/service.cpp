@@ -11,6 +11,7 @@
 #include "base/timeouts/health.h"
 #include "base/timeouts/home.h"
 #include "image/local/left_stores.h"
+#include "image/local/paths.h"
 #include "net/run_program.h"
 #include "protocol/borrow/roles.h"
 #include "scheduler/allocation.h"
@@ -70,13 +71,14 @@ Service::~Service() {
 }
 
 void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Authority& authority,
-                        bool from_launch) {
+                        bool from_launch, EarlyHost early_host) {
   jobs_.erase(spec.id);
   KnownJob& job = jobs_.try_emplace(spec.id, loop_, self).first->second;
   job.log = log_of(spec.id, spec.nodes[self].name);
   job.first_nodes = spec.first_nodes;
   job.authority = authority;
   job.from_launch = from_launch;
+  job.early_host = std::move(early_host);
   job.is_borrowed = spec.agents.launcher == protocol::Launcher::slurm &&
                     scheduler::in_allocation() && !from_launch &&
                     spec.nodes[self].allocation.empty() &&
@@ -111,7 +113,7 @@ void Service::note_stores(JobId id, const Outbox::Stores& stores) {
   KnownJob& job = jobs_.at(id);
   if (!job.early_rounds && !job.is_brought_back && !stores.empty())
     job.early_rounds = std::make_unique<EarlyRounds>(
-        loop_, id, job.authority, std::bind_front(early_home_of, std::cref(job)));
+        loop_, id, job.authority, job.early_host, std::bind_front(early_home_of, std::cref(job)));
   if (job.early_rounds) job.early_rounds->note_stores(stores);
   if (job.is_brought_back || stores.empty()) return job.use_check.cancel();
   const std::vector<std::weak_ptr<image::local::Store>> watched(stores.begin(), stores.end());
@@ -257,11 +259,12 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
   const auto* bring = std::get_if<Bring>(&message);
   if (bring == nullptr) return;
   caller->is_holder = true;
-  if (bring->is_early) {
+  if (!bring->early_root.empty()) {
     caller->brought = *bring;
     return takes_early_copies(bring->job)
                ? give_ticket(*caller)
-               : caller->line->send(Refused{"its job is ending, or ranks work in its files"});
+               : caller->line->send(
+                     Refused{"its job is ending, or ranks move or work in its files"});
   }
   // Only a command knows whether the first allocation lasts, whose script needs the files there.
   if (bring->is_unasked && knows(bring->job) && jobs_.at(bring->job).is_borrowed) {
@@ -281,7 +284,57 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
 }
 
 bool Service::takes_early_copies(JobId job) const {
-  return knows(job) && !jobs_.at(job).is_still && jobs_.at(job).ranks_left != Duration::max();
+  return knows(job) && !jobs_.at(job).is_still && jobs_.at(job).ranks_left != Duration::max() &&
+         !jobs_.at(job).early_host.is_moving();
+}
+
+Inbox::EarlyPlace Service::early_place_of(JobId id, const std::string& root) const {
+  const KnownJob& job = jobs_.at(id);
+  return {root,
+          image::local::seal_id(id, job.nodes[job.self].name),
+          {!job.early_host.rank_processes().empty(), job.early_host.free_memory_bytes}};
+}
+
+// The holder's own check does not see a move of other ranks to this node.
+void Service::receive_early(const CallerPointer& caller) {
+  const JobId id = caller->brought.job;
+  if (!takes_early_copies(id)) return caller->line->send(Refused{"its job is ending or moving"});
+  KnownJob& job = jobs_.at(id);
+  if (job.early_roots.empty())
+    job.early_check.after(timeouts::early_interval, [this, id] { tend_early_copies(id, ""); });
+  job.early_roots.insert(caller->brought.early_root);
+  caller->patience.emplace(loop_).every(timeouts::early_yield, [this, id, each = caller.get()] {
+    if (knows(id) && !jobs_.at(id).is_still && jobs_.at(id).early_host.is_moving())
+      each->stream->cancel();
+  });
+  inbox_.receive_early(early_place_of(id, caller->brought.early_root), caller->stream,
+                       [weak = std::weak_ptr(caller)](const Result<Summary>& summary) {
+                         if (const CallerPointer sender = weak.lock())
+                           sender->line->send(answer_of(summary));
+                       });
+}
+
+// One root after another, with pauses that keep this to a small part of the time.
+void Service::tend_early_copies(JobId id, const std::string& last_root) {
+  static constexpr int pause_per_check = 100;
+  const KnownJob& job = jobs_.at(id);
+  if (job.is_still) return;
+  const auto next = job.early_roots.upper_bound(last_root);
+  const std::string root = next != job.early_roots.end() ? *next : *job.early_roots.begin();
+  inbox_.tend_early(early_place_of(id, root), [this, id, root, began = Clock::now()](
+                                                  const Result<Summary>& summary) {
+    if (!knows(id) || jobs_.at(id).is_still) return;
+    KnownJob& known = jobs_.at(id);
+    if (summary && !summary->paths.empty()) {
+      std::vector<std::string> files;
+      for (const std::string& path : summary->paths)
+        files.push_back(image::local::joined(root, path) + " (ranks there need its room)");
+      known.early_host.tell_of_outdated(known.nodes[known.self].name, files);
+    }
+    known.early_check.after(std::clamp((Clock::now() - began) * pause_per_check,
+                                       timeouts::early_interval, timeouts::early_retry),
+                            [this, id, root] { tend_early_copies(id, root); });
+  });
 }
 
 // A launcher's first question may be followed by others, so its line must have closed.
@@ -323,14 +376,7 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
   Caller& caller = **found;
   caller.stream = std::move(stream);
   const JobId job = caller.brought.job;
-  if (caller.brought.is_early) {
-    if (!takes_early_copies(job)) return caller.line->send(Refused{"its job is ending"});
-    return inbox_.receive_early(job, caller.self, caller.stream,
-                                [weak = std::weak_ptr(*found)](const Result<Summary>& summary) {
-                                  if (const CallerPointer sender = weak.lock())
-                                    sender->line->send(answer_of(summary));
-                                });
-  }
+  if (!caller.brought.early_root.empty()) return receive_early(*found);
   Inbox::Address address{job, caller.self, tenure_of(job),
                          history_prefix(caller.brought, caller.self)};
   if (!caller.brought.gone_node.empty())

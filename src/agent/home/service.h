@@ -21,7 +21,7 @@ class Service {
     return outbox_.log_of(id, self);
   }
   void begin_job(const protocol::JobSpec& spec, NodeId self, const Authority& authority,
-                 bool from_launch);
+                 bool from_launch, EarlyHost early_host);
   void note_nodes(const protocol::JobSpec& spec);            // after a replacement
   void note_stores(JobId id, const Outbox::Stores& stores);  // whenever they may have changed
   void note_real_paths(JobId id, bool are_in_use);  // likewise: by a rank that has no store
@@ -51,7 +51,8 @@ class Service {
 
  private:
   struct KnownJob {
-    KnownJob(net::Loop& loop, NodeId node) : self(node), use_check(loop), expiry(loop) {}
+    KnownJob(net::Loop& loop, NodeId node)
+        : self(node), early_check(loop), use_check(loop), expiry(loop) {}
 
     NodeId self;
     Authority authority;
@@ -75,6 +76,9 @@ class Service {
     // The launcher's host has another $FERRY_HOME. A worker sets this.
     std::shared_ptr<std::atomic<bool>> has_own_records = std::make_shared<std::atomic<bool>>();
     std::unique_ptr<EarlyRounds> early_rounds;  // from its first store until its end
+    EarlyHost early_host;                       // which may be asked until `is_still`
+    std::set<std::string> early_roots;          // in which this agent has taken copies
+    net::Timer early_check;
     net::Timer use_check;
     net::Timer expiry;
   };
@@ -98,6 +102,9 @@ class Service {
   void hear(const CallerPointer& caller, const Message& message);
   void gather(const CallerPointer& caller, const Gather& question);
   bool takes_early_copies(JobId job) const;
+  Inbox::EarlyPlace early_place_of(JobId id, const std::string& root) const;
+  void receive_early(const CallerPointer& caller);
+  void tend_early_copies(JobId id, const std::string& last_root);
   void answer_those_who_wait();
   void check_health(Caller& caller);
   static void give_ticket(Caller& caller);

@@ -28,7 +28,7 @@ Shipment::~Shipment() {
 void Shipment::open_line(std::shared_ptr<net::Connection> connection) {
   line_.emplace(loop_, std::move(connection), std::bind_front(&Shipment::hear, this),
                 [this](const Error& error) { finish(tl::unexpected(error)); });
-  line_->send(protocol::home::Hello{authority_.permit, to_.name, bring_.is_early});
+  line_->send(protocol::home::Hello{authority_.permit, to_.name, !bring_.early_root.empty()});
   line_->send(bring_);
 }
 

@@ -93,7 +93,7 @@ void Seals::lift_if_needless() {
         const auto lock = lock_seals();
         if (*are_needed) return;
         for (const std::string& root : roots) {
-          image::home::withdraw_early_copies(root, id, [](const auto&) { return true; });
+          image::home::withdraw_early_copies(root, id);
           image::local::remove_early_list(root, id);
           image::local::remove_seal(root, id);
         }

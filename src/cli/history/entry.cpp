@@ -96,6 +96,7 @@ const std::map<std::string, std::string_view> wordings = {
     {"parted", "{1}"},
     {"late", "the drain of {0} will miss its deadline: {1}"},
     {"flooded", "{0} has no memory left for unreceived messages: {1}"},
+    {"outdated", "{1}"},
     {"attached", "a launcher began to follow the job"},
     {"ended", "the job ended with {1}"},
 };

@@ -1,37 +1,93 @@
 // Tells the return which of the node's files are early copies; see early_copies.h.
-#include <sys/statvfs.h>
+#include <fcntl.h>
 
-#include "image/home/early_copies.h"
-#include "image/home/early_offer.h"
+#include <ranges>
+
+#include "image/home/early_root.h"
+#include "image/home/free_room.h"
 #include "image/home/planning.h"
-#include "image/local/early_list.h"
+#include "image/local/paths.h"
 
 namespace ferry::image::home {
 namespace {
 
-using local::EarlyCopy;
-
-bool is_up_to_date(const EarlyCopy& copy, const Versions& versions) {
-  const FileState* after = find(versions.after, copy.path);
-  return after != nullptr && copy.present && !copy.next && is_unchanged(*copy.present, *after);
+bool is_same_file(const EarlyCopy& copy, const Versions& versions) {
+  const auto lineage = versions.lineages.find(copy.path);
+  return lineage != versions.lineages.end() && copy.is_copy_of(lineage->second);
 }
 
-// Without early copies, the return would have had the room that the outdated ones take.
-void make_room(const RealFiles& real, local::MarkId id, const local::EarlyList& list,
-               const Versions& versions) {
-  std::set<std::string> current;
-  for (const EarlyCopy& copy : list.copies) {
-    if (is_up_to_date(copy, versions)) current.insert(copy.path);
-  }
+// A directory is known only by its lineage.
+bool is_up_to_date(const EarlyCopy& copy, const Versions& versions) {
+  const FileState* after = find(versions.after, copy.path);
+  return after != nullptr && copy.present && !copy.next && is_unchanged(*copy.present, *after) &&
+         (!is_directory(after) || is_same_file(copy, versions));
+}
+
+// What a disk shows of writes that it has not got: a file that has zeros, ends with a page or is
+// back at an earlier version, and a directory that has never had the name.
+bool shows_lost_write(const EarlyCopy& copy, const Versions& versions) {
+  if (!copy.present || !S_ISREG(copy.present->mode)) return false;
+  const FileState& whole = *copy.present;
+  if (const FileState* after = find(versions.after, copy.path))
+    return after->modified < whole.modified ||
+           (after->size < whole.size && after->size % (4 * kibibyte) == 0) ||
+           (after->contents_digest == 0 && whole.contents_digest != 0);
+  std::string above = local::directory_of(copy.path);
+  while (above != "." && !versions.after.contains(above)) above = local::directory_of(above);
+  const FileState* directory = find(versions.after, above);
+  return directory != nullptr &&
+         directory->modified < std::min(whole.modified, copy.lineage.own.born);
+}
+
+// The group may have removed a file whose successor the disk has not got.
+bool has_lost_writes(const EarlyRoot& early, const Versions& versions) {
+  const auto is_blank_and_unknown = [&](const auto& file) {
+    const auto& [path, after] = file;
+    const FileState* before = find(versions.before, path);
+    return S_ISREG(after.mode) && after.contents_digest == 0 && early.find(path) == nullptr &&
+           (before == nullptr || !have_equal_contents(*before, after));
+  };
+  return versions.was_cut_off &&
+         (std::ranges::any_of(versions.after, is_blank_and_unknown) ||
+          std::ranges::any_of(early.copies() | std::views::values,
+                              [&](const auto& copy) { return shows_lost_write(copy, versions); }));
+}
+
+// Without early copies, the return would have had the room that the outdated ones take. One that
+// has replaced a file which left goes only if it has grown beyond that, and all fits then.
+void make_room(EarlyRoot& early, const Versions& versions) {
   std::uint64_t needed_bytes = mebibyte;
   for (const auto& [path, after] : versions.after) {
     const FileState* before = find(versions.before, path);
-    if (!current.contains(path) && (before == nullptr || !have_equal_contents(*before, after)))
+    const EarlyCopy* copy = early.find(path);
+    if (copy != nullptr ? !is_up_to_date(*copy, versions)
+                        : before == nullptr || !have_equal_contents(*before, after))
       needed_bytes += versions.details.at(path).allocated_bytes;
   }
-  struct statvfs disk{};
-  if (fstatvfs(real.top(), &disk) != 0 || disk.f_bavail * disk.f_frsize >= needed_bytes) return;
-  withdraw_early_copies(real.root(), id, [&](const auto& path) { return !current.contains(path); });
+  std::set<std::string> added;
+  std::set<std::string> grown;
+  std::uint64_t grown_bytes = 0;
+  for (const auto& [path, copy] : early.copies()) {
+    if (!copy.present || early.is_missing(path) || is_up_to_date(copy, versions)) continue;
+    if (copy.is_new) added.insert(path);
+    if (copy.is_new || copy.present->size <= copy.left_bytes || !early.is_unshared(path) ||
+        !versions.after.contains(path) || !versions.before.contains(path) ||
+        is_unchanged(versions.before.at(path), versions.after.at(path)))
+      continue;
+    grown.insert(path);
+    grown_bytes += copy.present->size;
+  }
+  const int top = early.real().top();
+  const auto missing_bytes = [&] {
+    const std::uint64_t free_bytes = std::min(free_bytes_in(top), needed_bytes);
+    return needed_bytes - room_under_quota(top, free_bytes).value_or(free_bytes);
+  };
+  if ((added.empty() && grown.empty()) || missing_bytes() == 0) return;
+  early.withdraw(added);
+  syncfs(top);  // btrfs frees the room only now, and the return's own sync reports an error
+  if (const std::uint64_t bytes = missing_bytes(); bytes == 0 || bytes > grown_bytes) return;
+  early.withdraw(grown);
+  syncfs(top);
 }
 
 // The version that the node has, with the times that tell whether somebody has touched it since. A
@@ -39,11 +95,6 @@ void make_room(const RealFiles& real, local::MarkId id, const local::EarlyList& 
 Result<std::optional<FileState>> find_version(const RealFiles& real, const EarlyCopy& copy,
                                               const FileState& here) {
   if (copy.present && looks_like(here, *copy.present)) return copy.present;
-  if (copy.next && looks_like(here, *copy.next)) {
-    FileState named = *copy.next;
-    named.changed = here.changed;
-    return named;
-  }
   for (const std::optional<FileState>& version : {copy.next, copy.present}) {
     if (!version || !S_ISREG(here.mode) || here.size != version->size) continue;
     const std::optional<FileState> read = FERRY_TRY(real.read(copy.path));
@@ -53,89 +104,167 @@ Result<std::optional<FileState>> find_version(const RealFiles& real, const Early
 }
 
 // The copies that have lost their names, and are in the root under others.
-Result<std::set<Identity>> find_renamed(const RealFiles& real, const local::EarlyList& list) {
+Result<std::set<Identity>> find_renamed(const EarlyRoot& early) {
   std::set<std::uint64_t> inodes;
-  for (const EarlyCopy& copy : list.copies) {
-    if (copy.present && copy.present->born != Duration() && !FERRY_TRY(real.stat(copy.path)))
+  for (const auto& [path, copy] : early.copies()) {
+    if (copy.present && copy.present->born != Duration() && early.is_missing(path))
       inodes.insert(copy.present->inode);
   }
   std::set<Identity> found;
   if (inodes.empty()) return found;
-  for (const auto& [inode, path] : real.find(inodes)) {
-    if (const auto state = FERRY_TRY(real.stat(path))) found.insert(identity_of(*state));
+  for (const auto& [inode, path] : early.real().find(inodes)) {
+    if (const auto state = FERRY_TRY(early.real().stat(path))) found.insert(identity_of(*state));
   }
   return found;
 }
 
-// The group's files of which the node has a separate copy for each of several names.
-std::set<std::uint64_t> find_split_inodes(const local::EarlyList& list, const Versions& versions) {
-  std::set<std::uint64_t> copied;
-  std::set<std::uint64_t> split;
-  for (const EarlyCopy& copy : list.copies) {
-    const FileState* after = find(versions.after, copy.path);
-    if (after != nullptr && !copied.insert(after->inode).second) split.insert(after->inode);
+class BaseReader {
+ public:
+  BaseReader(const EarlyRoot& early, const Versions& versions, std::set<Identity> renamed)
+      : early_(early), given_(versions), renamed_(std::move(renamed)) {}
+
+  Result<EarlyBase> run(bool keeps_outdated_copies) {
+    find_separate_copies();
+    for (const EarlyCopy& copy : early_.copies() | std::views::values) {
+      const std::optional<FileState> here = FERRY_TRY(early_.real().stat(copy.path));
+      if (copy.is_used_up && copy.is_new && !given_.after.contains(copy.path)) continue;
+      if (here) FERRY_TRY(read_present(copy, *here));
+      if (!here && copy.present) read_missing(copy);
+      if (keeps_outdated_copies && here && !S_ISDIR(here->mode) && !is_up_to_date(copy, given_))
+        base_.to_keep.insert(copy.path);
+    }
+    return std::move(base_);
   }
-  return split;
-}
 
-bool is_split(const std::string& path, const EarlyBase& base) {
-  const FileState* after = find(base.versions->after, path);
-  return after != nullptr && base.split_inodes.contains(after->inode);
-}
+ private:
+  // A copy in an inode of its own has taken the place of the file that left, whose other names on
+  // the node are then only outdated ones.
+  void find_separate_copies() {
+    std::set<std::uint64_t> copied;
+    for (const auto& [path, copy] : early_.copies()) {
+      const FileState* after = find(given_.after, path);
+      if (after == nullptr || is_directory(after) || !copy.present) continue;
+      const local::FileDetail& detail = given_.details.at(path);
+      if (detail.original == identity_of(*copy.present) ||
+          !(is_up_to_date(copy, given_) || is_same_file(copy, given_)))
+        continue;
+      copied.insert(after->inode);
+      if (detail.links > 1) base_.split_inodes.insert(after->inode);
+    }
+    for (const auto& [path, after] : given_.after) {
+      if (!is_directory(&after) && copied.contains(after.inode))
+        base_.versions->details.at(path).original = {};
+    }
+  }
 
-// The group's file of that name descends from the copy if it did from the file that left.
-void count_as_left(const std::string& path, const FileState& version, EarlyBase& base) {
-  base.paths.insert(path);
-  Versions& versions = *base.versions;
-  const FileState* left = find(versions.before, path);
-  const auto detail = versions.details.find(path);
-  if (detail != versions.details.end() && !is_split(path, base) &&
-      (left != nullptr ? detail->second.original == identity_of(*left)
-                       : !detail->second.original &&
-                             is_directory(&version) == is_directory(find(versions.after, path))))
-    detail->second.original = identity_of(version);
-  versions.before[path] = version;
+  bool is_split(const std::string& path) const {
+    const FileState* after = find(given_.after, path);
+    return after != nullptr && base_.split_inodes.contains(after->inode);
+  }
+
+  // The return may write in place only over a copy of that very file. A link or a reader of the
+  // script's must keep any other.
+  void count_as_left(const EarlyCopy& copy, const FileState& version) {
+    base_.paths.insert(copy.path);
+    base_.versions->before[copy.path] = version;
+    if (given_.after.contains(copy.path) && !is_split(copy.path) &&
+        (is_up_to_date(copy, given_) || is_same_file(copy, given_)))
+      base_.versions->details.at(copy.path).original = identity_of(version);
+  }
+
+  // The script's work on the group's last version is the later one.
+  void count_as_used_up(const EarlyCopy& copy) {
+    count_as_left(copy, *copy.present);
+    base_.used_up.insert(copy.path);
+  }
+
+  // A copy that is up to date looks like the work of a return that was cut short, which the plan
+  // knows how to finish.
+  Result<> read_present(const EarlyCopy& copy, const FileState& here) {
+    std::optional<FileState> version = FERRY_TRY(find_version(early_.real(), copy, here));
+    if (!version) {
+      read_changed(copy, here);
+      return {};
+    }
+    if (S_ISDIR(here.mode)) version->modified = here.modified;
+    const FileState* after = find(given_.after, copy.path);
+    const bool is_current = after != nullptr && is_unchanged(*version, *after);
+    if (is_current) base_.named[copy.path] = *after;
+    if (!is_current || is_directory(after)) count_as_left(copy, *version);
+    return {};
+  }
+
+  // A write to one copy of a file with several names has missed the others, and is a conflict.
+  void read_changed(const EarlyCopy& copy, const FileState& here) {
+    if (copy.present && copy.next && identity_of(here) == identity_of(*copy.next)) {
+      base_.half_written.insert(identity_of(here));
+      count_as_left(copy, *copy.present);
+    } else if (copy.is_used_up && is_up_to_date(copy, given_) &&
+               !(identity_of(here) == identity_of(*copy.present) && is_split(copy.path))) {
+      count_as_used_up(copy);
+    }
+  }
+
+  // The script may have renamed it, or a return that was cut short its directory. If the group has
+  // another file under that name by now, the name is simply free.
+  void read_missing(const EarlyCopy& copy) {
+    const bool is_renamed = renamed_.contains(identity_of(*copy.present));
+    const FileState* left = find(given_.before, copy.path);
+    const FileState* after = find(given_.after, copy.path);
+    if (copy.is_used_up && is_up_to_date(copy, given_)) {
+      count_as_used_up(copy);
+    } else if (is_renamed &&
+               (after == nullptr || is_up_to_date(copy, given_) || is_same_file(copy, given_))) {
+      count_as_left(copy, *copy.present);
+    } else if (is_renamed || (left != nullptr && after != nullptr && is_unchanged(*left, *after))) {
+      base_.versions->before.erase(copy.path);
+    }
+  }
+
+  const EarlyRoot& early_;
+  const Versions& given_;
+  const std::set<Identity> renamed_;
+  EarlyBase base_{.versions = given_};
+};
+
+// Another job's copy takes a name that is not free only from the version that left with that job.
+// A file whose contents are older than its inode was such a copy itself.
+bool has_superseded(const EarlyCopy& copy, const FileState& carried) {
+  return !copy.is_new ||
+         (carried.born > carried.modified && carried.modified < copy.present->modified);
 }
 
 }  // namespace
 
-// A copy that is up to date looks like the work of a return that was cut short, which the plan
-// knows how to finish.
 Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
-                                  const Versions& versions, Site site) {
-  const local::EarlyList list = FERRY_TRY(local::read_early_list(root, id));
-  if (list.copies.empty()) return EarlyBase();
-  const RealFiles real = FERRY_TRY(RealFiles::open(root));
-  make_room(real, id, list, versions);
-  const std::set<Identity> renamed = FERRY_TRY(find_renamed(real, list));
-  EarlyBase base{.versions = versions, .split_inodes = find_split_inodes(list, versions)};
-  for (const EarlyCopy& copy : list.copies) {
-    const std::optional<FileState> here = FERRY_TRY(real.stat(copy.path));
-    const FileState* after = find(versions.after, copy.path);
-    std::optional<FileState> version;
-    if (here) version = FERRY_TRY(find_version(real, copy, *here));
-    // The script may have renamed it, or a return that was cut short its directory.
-    if (!here && copy.present && renamed.contains(identity_of(*copy.present))) {
-      count_as_left(copy.path, *copy.present, base);
-      continue;
+                                  const Versions& versions) {
+  if (FERRY_TRY(local::read_early_list(root, id)).copies.empty()) return EarlyBase();
+  EarlyRoot early = FERRY_TRY(EarlyRoot::open(root, id));
+  // Without this, a second delivery would bring back what the script has used up. It says so then.
+  std::ignore = early.save();
+  const bool is_store_in_doubt = has_lost_writes(early, versions);
+  if (!is_store_in_doubt) make_room(early, versions);
+  return BaseReader(early, versions, FERRY_TRY(find_renamed(early))).run(is_store_in_doubt);
+}
+
+std::optional<Versions> heed_others_early_copies(const std::string& root, local::MarkId id,
+                                                 const Versions& versions) {
+  std::optional<Versions> rest;
+  for (const local::MarkId other : local::early_lists_in(root)) {
+    if (other == id) continue;
+    const auto list = local::read_early_list(root, other).value_or(local::EarlyList());
+    for (const EarlyCopy& copy : list.copies) {
+      const FileState* before = find(versions.before, copy.path);
+      const FileState* after = find(versions.after, copy.path);
+      if (before == nullptr || after == nullptr || is_directory(after) || !copy.present ||
+          !is_unchanged(*before, *after) || !has_superseded(copy, *before))
+        continue;
+      if (!rest) rest = versions;
+      rest->before.erase(copy.path);
+      rest->after.erase(copy.path);
     }
-    if (here && !version && copy.present && copy.next &&
-        identity_of(*here) == identity_of(*copy.next)) {
-      base.half_written.insert(identity_of(*here));
-      count_as_left(copy.path, *copy.present, base);
-    }
-    // The script has removed or changed the group's last version, so its work is the later one.
-    // A write to one copy of a file with several names has missed the others, and is a conflict.
-    if (!version && site == Site::kept && is_up_to_date(copy, versions) &&
-        !(here && identity_of(*here) == identity_of(*copy.present) && is_split(copy.path, base)))
-      count_as_left(copy.path, *copy.present, base);
-    if (!version) continue;
-    if (here && S_ISDIR(here->mode)) version->modified = here->modified;
-    const bool is_current = after != nullptr && is_unchanged(*version, *after);
-    if (is_current) base.named[copy.path] = *after;
-    if (!is_current || is_directory(after)) count_as_left(copy.path, *version, base);
   }
-  return base;
+  return rest;
 }
 
 }  // namespace ferry::image::home

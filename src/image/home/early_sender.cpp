@@ -1,268 +1,321 @@
 #include "image/home/early_sender.h"
 
 #include <fcntl.h>
-#include <sys/statvfs.h>
-#include <unistd.h>
+
+#include <ranges>
 
 #include "base/timeouts/home.h"
-#include "image/files/file.h"
-#include "image/files/reserved_space.h"
+#include "image/home/early_removals.h"
+#include "image/home/free_room.h"
 #include "image/home/planning.h"
-#include "image/local/credentials.h"
-#include "image/local/early_list.h"
 #include "image/local/guarded.h"
 #include "image/local/paths.h"
-#include "image/local/walk.h"
-#include "image/proc.h"
+#include "image/local/tree_sender.h"
 
 namespace ferry::image::home {
 namespace {
 
-// Each may have a descriptor until it is sent. The others go in the next rounds.
-constexpr std::size_t offered_files_max = 128;
-// An offer must fit into a message.
-constexpr std::size_t reserved_extents_max = 1024;
-// A file is sent again no sooner than this rate allows, so that a long history takes little of the
-// network.
+// So the looks at a store of many files take a small part of a core, and so do the searches for
+// writers among many ranks.
+constexpr int pause_per_cpu_time = 100;
+// Above this, a search for writers costs less than to read what it may clear of doubt.
+constexpr std::uint64_t doubtful_bytes_max = 16 * mebibyte;
+// The other files of an offer are opened by their names.
+constexpr std::size_t held_files_max = 128;
+// A file is sent again no sooner than this rate or this share of the time allows, so that a long
+// history takes little of the network.
 constexpr double early_bytes_per_second = 16 * mebibyte;
+constexpr int pause_per_transfer_time = 20;
 
-// A descriptor keeps the room of a file that the ranks remove, and they may need that at once.
-bool has_room_to_hold(int top, const std::vector<OfferedFile>& offer) {
-  constexpr std::uint64_t free_bytes_per_held_byte = 3;
-  std::uint64_t needed_bytes = 64 * mebibyte;  // the files may still grow
-  for (const OfferedFile& file : offer) needed_bytes += free_bytes_per_held_byte * file.state.size;
-  struct statvfs disk{};
-  return fstatvfs(top, &disk) == 0 && disk.f_bavail * disk.f_frsize >= needed_bytes;
+Duration cpu_time_of_this_thread() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-// A file that is not held is opened anew for each call, so no wait for the network keeps its room.
-Result<Fd> open_offered(int top, const Fd& held, const OfferedFile& file) {
-  const Fd named = held ? Fd() : local::open_below(top, file.path, O_PATH);
-  const int place = held ? held.get() : named.get();
-  const std::optional<local::Status> now = local::status_at(place, "");
-  if (!now || identity_of(local::state_of(*now, {}, 0)) != identity_of(file.state))
-    return fail("{} was removed or replaced before it was sent", file.path);
-  if (held) return Fd(fcntl(place, F_DUPFD_CLOEXEC, 0));
-  return open_file(path_to(place), O_RDONLY | O_NONBLOCK | O_NOATIME);
+FileState plain_state(const local::Status& status) {
+  return local::state_of(status, {}, 0);
 }
 
-// A file that has shrunk meanwhile does not count as finished.
-Result<> send_contents(Stream& stream, const std::function<Result<Fd>()>& open,
-                       const FileState& offered) {
-  Bytes block;
-  const auto size = static_cast<off_t>(offered.size);
-  for (Extent data; (data = next_extent(FERRY_TRY(open()).get(), data.end, size)).size() > 0;) {
-    for (off_t at = data.start; at < data.end; at += std::ssize(block)) {
-      block.assign(std::min<std::uint64_t>(data.end - at, block_bytes_max), {});
-      if (pread(FERRY_TRY(open()).get(), block.data(), block.size(), at) < 0)
-        return fail_errno("cannot read a file of the store");
-      FERRY_TRY(send_message(stream, std::optional(at)));
-      FERRY_TRY(send_block(stream, block));
-    }
-  }
-  FERRY_TRY(send_message(stream, std::optional<off_t>()));
-  const std::optional<local::Status> now = local::status_at(FERRY_TRY(open()).get(), "");
-  return send_message(stream, now && looks_like(local::state_of(*now, {}, 0), offered));
+std::optional<std::uint64_t> read_digest(int top, const std::string& path,
+                                         const local::Status& status) {
+  const auto state = open_in_store(top, path, plain_state(status)).and_then([&](const Fd& file) {
+    return local::read_state_at(file.get(), status, path);
+  });
+  return state ? std::optional(state->contents_digest) : std::nullopt;
+}
+
+// A rename that has published a file has set its time of change. So has a move, and a later link.
+Duration time_of_last_step(const local::Status& status, const local::Record& record) {
+  return status.links == 1 && status.times.changed > record.activated ? status.times.changed
+                                                                      : status.times.modified;
 }
 
 }  // namespace
 
-struct EarlySender::Lists {
-  FileStates origin;
-  FileStates baseline;
-  FileStates passed;
-  local::Originals originals;
-  std::map<Identity, std::string> first_names;
-};
-
-// Only the user's own files go ahead.
-void EarlySender::list(int directory, const std::string& path, FileStates& found) const {
-  const Fd opened = local::open_below(directory, last_name_of(path), O_RDONLY | O_DIRECTORY);
-  if (!opened) return;
-  keep_access_time(opened.get());
-  for (const auto& name : local::list_names(opened.get()).value_or(std::vector<local::Name>())) {
-    const std::optional<local::Status> status = local::status_at(opened.get(), name.text);
-    if (!status || local::is_own_name(name.text) || local::is_ticket_name(name.text)) continue;
-    if (status->times.modified == local::late_placeholder_time ||
-        std::ranges::count(stored_.record.placeholders,
-                           local::Placeholder{status->id.inode, status->times.born}) > 0)
-      continue;
-    const bool is_own_file = S_ISREG(status->mode) && status->owner == geteuid();
-    if (!is_own_file && !S_ISDIR(status->mode)) continue;
-    const std::string below = local::joined(path, name.text);
-    found[below] = local::state_of(*status, {}, 0);
-    if (S_ISDIR(status->mode)) list(opened.get(), below, found);
-  }
+Result<EarlySender::Look> EarlySender::look(std::span<const int> ranks) {
+  const Duration began = cpu_time_of_this_thread();
+  search_cpu_time_ = {};
+  const bool has_news = FERRY_TRY(find_news(ranks));
+  if (!has_news) walk_.found.clear();
+  return Look{has_news,
+              (cpu_time_of_this_thread() - began - search_cpu_time_) * pause_per_cpu_time};
 }
 
-Result<bool> EarlySender::look() {
+Result<bool> EarlySender::find_news(std::span<const int> ranks) {
   if (!top_) {
     has_offered_ = local::has_early_copies(FERRY_TRY(local::read_ledger(stored_)));
     top_ = FERRY_TRY(local::open_guarded(stored_.tree(), O_PATH | O_DIRECTORY));
   }
-  const Duration previous_look = std::exchange(last_look_, local::file_time_now());
-  FileStates found{
-      {".", local::state_of(local::status_at(top_.get(), "").value_or(local::Status()), {}, 0)}};
-  list(top_.get(), ".", found);
-  const auto is_recent = [&](const auto& entry) {
-    return !local::is_before_tick_of(previous_look, entry.second.changed);
+  walk_ = StoreWalk::of(top_.get(), stored_.record);
+  const auto is_recent = [&](const local::Status& status) {
+    return !local::is_before_tick_of(answered_until_, status.times.changed);
   };
-  if (!std::exchange(has_waiting_files_, false) && std::ranges::none_of(found, is_recent))
+  const auto is_unsettled = [](const Sent& sent) { return !sent.is_taken || sent.is_doubtful; };
+  const auto is_mapped = [this](const local::Status& each) { return writers_.is_mapped(each); };
+  const auto all = walk_.found | std::views::values;
+  const bool has_changes = std::ranges::any_of(all, is_recent) ||
+                           std::ranges::any_of(sent_ | std::views::values, is_unsettled);
+  const bool has_true_times = local::has_true_times(top_.get());
+  if (has_changes || !has_true_times) find_writers_if_due(ranks);
+  if (!has_changes && (has_true_times || std::ranges::none_of(all, is_mapped))) return false;
+  if (walk_.is_torn && !is_overdue()) {
+    waiting_since_ = waiting_since_.value_or(Clock::now());
     return false;
-  const auto originals = FERRY_TRY(local::Originals::read(stored_));
-  if (!originals) return false;
-  Lists lists{FERRY_TRY(local::read_origin(stored_)),
-              FERRY_TRY(local::read_states(stored_.file("baseline"))),
-              FERRY_TRY(local::read_passed(stored_)), *originals};
-  for (const auto& [path, state] : lists.origin) lists.first_names[identity_of(state)] = path;
-  std::erase_if(sent_, [&](const auto& entry) { return !found.contains(entry.first); });
-  add_changed_files(found, lists);
-  directories_.clear();
+  }
+  EarlyOffer offer = FERRY_TRY(EarlyOffer::begin(stored_, top_.get()));
+  const std::vector<Pending> pending = find_pending(offer);
+  // A marker must not pass a file that waits for its turn.
+  if (std::ranges::any_of(pending, [this](const Pending& file) {
+        const auto sent = sent_.find(file.path);
+        return sent != sent_.end() && !sent->second.was_declined &&
+               Clock::now() < sent->second.next_transfer;
+      }))
+    return false;
   const bool may_have_lost_names = std::ranges::any_of(
-      found, [&](const auto& entry) { return S_ISDIR(entry.second.mode) && is_recent(entry); });
-  if (open_.empty()) offer_.clear();
-  if (!has_room_to_hold(top_.get(), offer_)) {
-    for (auto& [path, file] : open_) file = Fd();
+      all, [&](const local::Status& each) { return S_ISDIR(each.mode) && is_recent(each); });
+  if (!needs_round(pending) && !(has_offered_ && may_have_lost_names)) {
+    answered_until_ = walk_.began;
+    waiting_since_.reset();
+    return false;
   }
-  return !open_.empty() || (has_offered_ && may_have_lost_names);
+  for (const auto& [path, digest, is_doubtful] : pending) {
+    OfferedFile& file = offer.add(path, walk_);
+    if (digest) file.state.contents_digest = *digest;
+    file.has_digest |= digest.has_value();
+    if (is_doubtful) doubtful_.insert(path);
+  }
+  offer_ = offer.finish(walk_);
+  hold_files();
+  return true;
 }
 
-// Files go in the order of their last writes, so that a marker does not pass the data that it
-// speaks for. Within one tick of the clock, the marker is the smaller file. A version that the node
-// has declined keeps no others waiting.
-void EarlySender::add_changed_files(const FileStates& found, const Lists& lists) {
-  std::set<std::tuple<bool, Duration, std::uint64_t, std::string>> queue;
-  for (const auto& [path, now] : found) {
-    if (!S_ISREG(now.mode) || !is_changed(path, now, lists)) continue;
-    const auto sent = sent_.find(path);
-    const bool was_declined = sent != sent_.end() && looks_like(now, sent->second.offered);
-    queue.emplace(was_declined, now.modified, UINT64_MAX - now.size, path);
+// What a search has cleared stays so, since a later writer sets the file's times. On a tmpfs a
+// mapping may not.
+void EarlySender::find_writers_if_due(std::span<const int> ranks) {
+  std::uint64_t later_bytes = 0;
+  for (const local::Status& status : walk_.found | std::views::values)
+    later_bytes += S_ISREG(status.mode) && !writers_.is_from_earlier_tick(status) ? status.size : 0;
+  if (Clock::now() < next_search_ && later_bytes <= doubtful_bytes_max) return;
+  const Duration began = cpu_time_of_this_thread();
+  writers_ = local::Writers(ranks);
+  search_cpu_time_ = cpu_time_of_this_thread() - began;
+  next_search_ = Clock::now() + search_cpu_time_ * pause_per_cpu_time;
+}
+
+// Size and time prove nothing for a mapping or a long write. So such a file is read at each look,
+// and once more when its writers have gone. None if the first node has this version.
+std::optional<EarlySender::Pending> EarlySender::check(const std::string& path,
+                                                       const EarlyOffer& offer) {
+  const local::Status& status = walk_.found.at(path);
+  const FileState now = plain_state(status);
+  const auto known = sent_.find(path);
+  Sent* const sent = known != sent_.end() ? &known->second : nullptr;
+  const bool looks_unchanged = sent != nullptr ? sent->is_taken && looks_like(now, sent->offered)
+                                               : offer.is_as_it_left(path, now);
+  Pending file{path, {}, S_ISREG(status.mode) && !writers_.shows_changes(status)};
+  const bool may_differ_unseen = (sent != nullptr && sent->is_doubtful) ||
+                                 (writers_.is_mapped(status) && !local::has_true_times(top_.get()));
+  if (looks_unchanged && !may_differ_unseen) return std::nullopt;
+  if (S_ISREG(status.mode)) {
+    file.digest = file.is_doubtful || looks_unchanged ? read_digest(top_.get(), path, status)
+                                                      : offer.digest_on_arrival(now);
   }
-  for (const auto& [was_declined, time, smallness, path] : queue) {
-    const auto sent = sent_.find(path);
-    const Duration retry = was_declined ? timeouts::early_retry : Duration();
-    if (open_.size() < offered_files_max &&
-        (sent == sent_.end() || Clock::now() >= sent->second.next_offer + retry)) {
-      add_file(path, found, lists);
+  if (!looks_unchanged) return file;
+  if (sent == nullptr)
+    return file.digest == offer.digest_of_left(path) ? std::nullopt : std::optional(file);
+  if (!sent->has_digest || file.digest != sent->offered.contents_digest) return file;
+  sent->is_doubtful = file.is_doubtful;
+  return std::nullopt;
+}
+
+// Files go in the order in which they were finished, so that a marker does not pass the data that
+// it speaks for. Within one tick of the clock, the marker is the smaller file.
+std::vector<EarlySender::Pending> EarlySender::find_pending(const EarlyOffer& offer) {
+  std::erase_if(sent_, [this](const auto& each) {
+    return !walk_.found.contains(each.first) || S_ISDIR(walk_.found.at(each.first).mode);
+  });
+  std::vector<Pending> pending;
+  for (const auto& [path, status] : walk_.found) {
+    if (S_ISDIR(status.mode) || offer.is_stop_file(path)) continue;
+    if (std::optional<Pending> file = check(path, offer)) pending.push_back(std::move(*file));
+  }
+  std::ranges::stable_sort(pending, {}, [this](const Pending& file) {
+    const local::Status& status = walk_.found.at(file.path);
+    return std::pair(time_of_last_step(status, stored_.record), UINT64_MAX - status.size);
+  });
+  return pending;
+}
+
+// A version that the node has declined is offered again only now and then, or along with others.
+bool EarlySender::needs_round(const std::vector<Pending>& pending) const {
+  return std::ranges::any_of(pending, [this](const Pending& file) {
+    const auto sent = sent_.find(file.path);
+    return sent == sent_.end() || !sent->second.was_declined ||
+           !looks_like(plain_state(walk_.found.at(file.path)), sent->second.offered) ||
+           Clock::now() >= sent->second.answered + timeouts::early_retry;
+  });
+}
+
+// A descriptor keeps the room of a file that the ranks remove, and they may need that at once.
+void EarlySender::hold_files() {
+  constexpr std::uint64_t free_bytes_per_held_byte = 3;
+  std::uint64_t needed_bytes = 64 * mebibyte;  // the files may still grow
+  for (const OfferedFile& file : offer_) needed_bytes += free_bytes_per_held_byte * file.state.size;
+  if (free_bytes_in(top_.get()) < needed_bytes ||
+      (local::is_in_memory(top_.get()) && free_memory_bytes_() < needed_bytes))
+    return;
+  for (const OfferedFile& file : offer_ | std::views::reverse) {
+    if (!S_ISREG(file.state.mode) || !file.obstacle.empty() || held_.size() == held_files_max)
       continue;
-    }
-    has_waiting_files_ = true;
-    if (!was_declined) return;
+    if (Result<Fd> opened = open(file)) held_[file.path] = std::move(*opened);
   }
 }
 
-bool EarlySender::is_changed(const std::string& path, const FileState& now,
-                             const Lists& lists) const {
-  if (lists.passed.contains(path)) return false;
-  if (const auto sent = sent_.find(path); sent != sent_.end())
-    return !sent->second.taken || !looks_like(now, *sent->second.taken);
-  const FileState* first = find(lists.baseline, path);
-  return first == nullptr || first->size != now.size || first->modified != now.modified;
+Result<Fd> EarlySender::open(const OfferedFile& file) const {
+  const auto held = held_.find(file.path);
+  if (held == held_.end()) return open_in_store(top_.get(), file.path, file.state);
+  return Fd(fcntl(held->second.get(), F_DUPFD_CLOEXEC, 0));
 }
 
-std::optional<OfferedFile> EarlySender::describe(const std::string& path, const Lists& lists) {
-  const Fd place = local::open_below(top_.get(), path, O_PATH);
-  const std::optional<local::Status> status = local::status_at(place.get(), "");
-  const Result<Metadata> metadata = local::metadata_at(place.get());
-  if (!status || !metadata || metadata->restrictions != 0) return {};
-  OfferedFile file{path, local::state_of(*status, *metadata, 0), *metadata};
-  if (const FileState* left = find(lists.origin, path)) file.left = *left;
-  const Identity original = lists.originals.of(path, identity_of(file.state));
-  file.has_kept_inode = file.left && original == identity_of(*file.left);
-  if (!file.has_kept_inode && lists.first_names.contains(original)) {
-    file.old_path = lists.first_names.at(original);
-    file.old_state = lists.origin.at(file.old_path);
+bool EarlySender::is_overdue() const {
+  return waiting_since_ && Clock::now() >= *waiting_since_ + timeouts::early_patience;
+}
+
+// A file that was written during the walk may be later than one that the walk had passed.
+void EarlySender::note_progress() {
+  for (OfferedFile& file : offer_) {
+    const auto sent = sent_.find(file.path);
+    const std::optional<Instant> since =
+        sent != sent_.end() ? sent->second.busy_since : std::nullopt;
+    file.has_waited = is_overdue() || (since && Clock::now() >= *since + timeouts::early_patience);
+    if (file.progress == Progress::gone) continue;
+    if (S_ISREG(file.state.mode))
+      file.progress = progress_of(open(file).value_or(Fd()).get(), file.state);
+    if (!S_ISDIR(file.state.mode) && file.state.changed >= walk_.began)
+      file.progress = std::max(file.progress, Progress::growing_slowly);
+    if (sent != sent_.end() && sent->second.was_declined && file.obstacle.empty() &&
+        Clock::now() < sent->second.next_transfer)
+      file.obstacle = "it has just been declined";
   }
-  if (S_ISDIR(status->mode)) return file;
-  // The node's own file must get a new name by a link, since others may have it open.
-  if (!S_ISREG(status->mode) || (status->links > 1 && original)) return {};
-  Fd opened = open_file(path_to(place.get()), O_RDONLY | O_NONBLOCK | O_NOATIME).value_or(Fd());
-  if (!opened) return {};
-  // Reserved space looks like a hole, and the return would not give it to an equal copy.
-  if (has_holes(opened.get(), file.state)) file.reserved = reserved_extents(opened.get());
-  for (Extent& extent : file.reserved)
-    extent.end = std::min(extent.end, static_cast<off_t>(file.state.size));
-  std::erase_if(file.reserved, [](const Extent& extent) { return extent.end <= extent.start; });
-  if (file.reserved.size() > reserved_extents_max) return {};
-  open_[path] = std::move(opened);
-  return file;
 }
 
-// The return renames a directory as a whole, and closes it before any file appears in it.
-bool EarlySender::add_directory(const std::string& path, const FileStates& found,
-                                const Lists& lists) {
-  if (directories_.contains(path)) return directories_.at(path);
-  std::optional<OfferedFile> directory;
-  if (path == "." || add_directory(local::directory_of(path), found, lists))
-    directory = describe(path, lists);
-  const FileState* first = find(lists.baseline, path);
-  const bool may_go =
-      directory && S_ISDIR(directory->state.mode) && directory->old_path.empty() &&
-      (!directory->left || ((directory->has_kept_inode || path == ".") && first != nullptr &&
-                            have_equal_rights(directory->state, *first)));
-  if (may_go) offer_.push_back(std::move(*directory));
-  return directories_[path] = may_go;
-}
-
-void EarlySender::add_file(const std::string& path, const FileStates& found, const Lists& lists) {
-  const auto sent = sent_.find(path);
-  if (!add_directory(local::directory_of(path), found, lists)) return;
-  std::optional<OfferedFile> file = describe(path, lists);
-  if (!file || !S_ISREG(file->state.mode)) return;
-  if (sent != sent_.end() && sent->second.taken) {
-    file->has_kept_inode = identity_of(file->state) == identity_of(*sent->second.taken);
-  } else if (!file->left) {  // an earlier store may have sent it
-    file->has_kept_inode = file->state.born <= stored_.record.activated;
+// The node may have lost copies, or have one from an earlier store of a file that is as it left.
+bool EarlySender::knows_all_of(const std::vector<HeldCopy>& held) {
+  std::set<std::string> offered;
+  for (const OfferedFile& file : offer_) offered.insert(file.path);
+  std::set<std::string> listed;
+  bool knows_all = true;
+  for (const auto& [copy, is_taken_away] : held) {
+    listed.insert(copy.path);
+    const auto now = walk_.found.find(copy.path);
+    if (now != walk_.found.end() && !S_ISDIR(now->second.mode) && !copy.is_new &&
+        !offered.contains(copy.path))
+      knows_all &= !sent_.try_emplace(copy.path).second;
   }
-  offer_.push_back(std::move(*file));
+  const auto is_lost = [&](const auto& each) {
+    return each.second.is_taken && !listed.contains(each.first);
+  };
+  return std::erase_if(sent_, is_lost) == 0 && knows_all;
 }
 
 // A node that has never answered has no copies, and is not barred on their account.
 Result<> EarlySender::send(Stream& stream) {
   if (!has_offered_) FERRY_TRY(local::note_early_copies(stored_));
   has_offered_ = true;
-  std::erase_if(offer_, [this](const OfferedFile& file) {
-    return open_.contains(file.path) && !open_.at(file.path) &&
-           !local::open_below(top_.get(), file.path, O_PATH);
-  });
-  FERRY_TRY(send_message(stream, stored_.record.root));
   FERRY_TRY(send_message(stream, stored_.record.generation));
-  FERRY_TRY(send_each(stream, offer_));
-  std::vector<std::string> lost = FERRY_TRY(receive_each<std::string>(stream));
-  std::erase_if(lost, [this](const std::string& path) {
-    return local::open_below(top_.get(), path, O_PATH) || !local::has_vanished(errno);
-  });
-  FERRY_TRY(send_each(stream, lost));
-  while (const auto index = FERRY_TRY(receive_message<std::optional<std::uint64_t>>(stream))) {
-    if (*index >= offer_.size() || !open_.contains(offer_[*index].path))
-      return fail("a file was asked for that was not offered");
-    const OfferedFile& file = offer_[*index];
-    const std::chrono::duration<double> pause(static_cast<double>(file.state.size) /
-                                              early_bytes_per_second);
-    sent_[file.path].next_offer = Clock::now() + std::chrono::duration_cast<Duration>(pause);
-    const auto open = [&] { return open_offered(top_.get(), open_.at(file.path), file); };
-    FERRY_TRY(send_contents(stream, open, file.state));
+  const auto held = FERRY_TRY(receive_each<HeldCopy>(stream));
+  std::vector<std::string> lost;
+  if (knows_all_of(held)) {
+    for (const auto& [copy, is_taken_away] : held) {
+      if (!walk_.found.contains(copy.path)) lost.push_back(copy.path);
+    }
+  } else {
+    offer_.clear();
+    walk_.began = {};  // so that the next look finds it all again
   }
-  has_sent_ = true;
+  note_progress();
+  FERRY_TRY(send_each(stream, offer_));
+  FERRY_TRY(send_each(stream, lost));
+  FERRY_TRY(send_files(stream));
+  held_.clear();
+  const auto answers = FERRY_TRY(receive_each<Answer>(stream));
+  if (answers.size() != offer_.size()) return fail("the answers do not fit the offer");
+  note_answers(answers, FERRY_TRY(receive_message<bool>(stream)));
+  const auto spare = find_files_to_give_up(top_.get(), held, free_memory_bytes_());
+  FERRY_TRY(send_message(stream, true));  // which fails if a move or the job's end has begun
+  give_up_files(stored_, top_.get(), spare);
   return {};
 }
 
-void EarlySender::finish(const std::vector<std::string>& taken) {
-  open_.clear();
-  const std::vector<OfferedFile> offer = std::exchange(offer_, {});
-  if (!std::exchange(has_sent_, false)) {
-    last_look_ = {};  // so that the next look finds it all again, and the lost names too
-    return;
+Result<> EarlySender::send_files(Stream& stream) {
+  while (const auto index = FERRY_TRY(receive_message<std::optional<std::uint64_t>>(stream))) {
+    if (*index >= offer_.size() || !S_ISREG(offer_[*index].state.mode))
+      return fail("a file was asked for that was not offered");
+    const OfferedFile& file = offer_[*index];
+    const Instant began = Clock::now();
+    FERRY_TRY(send_early_contents(stream, file, [&] { return open(file); }));
+    const std::chrono::duration<double> at_rate(static_cast<double>(file.state.size) /
+                                                early_bytes_per_second);
+    sent_[file.path].next_transfer =
+        began + std::min(std::chrono::duration_cast<Duration>(at_rate),
+                         (Clock::now() - began) * pause_per_transfer_time);
   }
-  for (const OfferedFile& file : offer) {
+  return {};
+}
+
+void EarlySender::note_answers(const std::vector<Answer>& answers, bool is_postponed) {
+  for (std::size_t index = 0; index < offer_.size(); ++index) {
+    const OfferedFile& file = offer_[index];
+    const auto& [kind, reason] = answers[index];
+    if (!reason.empty() && told_.insert(file.path).second)
+      to_tell_.push_back(
+          fmt::format("{} ({})", local::joined(stored_.record.root, file.path), reason));
     if (S_ISDIR(file.state.mode)) continue;
     Sent& sent = sent_[file.path];
     sent.offered = file.state;
-    sent.next_offer = std::max(sent.next_offer, Clock::now());
-    const bool was_taken = std::ranges::count(taken, file.path) > 0;
-    if (was_taken) sent.taken = file.state;
-    has_waiting_files_ |= !was_taken;
+    sent.has_digest = file.has_digest;
+    sent.is_taken = kind == Answer::Kind::taken;
+    sent.is_doubtful = doubtful_.contains(file.path);
+    sent.was_declined = kind == Answer::Kind::declined;
+    sent.answered = Clock::now();
+    if (sent.is_taken && file.progress == Progress::resting) sent.busy_since.reset();
+    if (kind == Answer::Kind::busy) sent.busy_since = sent.busy_since.value_or(Clock::now());
   }
+  if (is_postponed) {
+    waiting_since_ = waiting_since_.value_or(Clock::now());
+  } else {
+    answered_until_ = walk_.began;
+    waiting_since_.reset();
+  }
+}
+
+std::vector<std::string> EarlySender::finish() {
+  held_.clear();
+  offer_.clear();
+  doubtful_.clear();
+  walk_.found.clear();
+  return std::exchange(to_tell_, {});
 }
 
 }  // namespace ferry::image::home

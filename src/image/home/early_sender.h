@@ -1,45 +1,75 @@
 // Finds the files that a running group has changed in one root of its store, and sends them ahead;
-// see early_copies.h. It changes nothing that the ranks see. All these calls block, and one thread
-// at a time may make them.
+// see early_copies.h. All these calls block, and one thread at a time may make them.
 #pragma once
 
-#include "image/home/early_offer.h"
+#include "image/home/early_look.h"
+#include "image/local/writers.h"
 
 namespace ferry::image::home {
 
 class EarlySender {
  public:
-  explicit EarlySender(local::StoredRoot stored) : stored_(std::move(stored)) {}
+  EarlySender(local::StoredRoot stored, std::function<std::uint64_t()> free_memory_bytes)
+      : stored_(std::move(stored)), free_memory_bytes_(std::move(free_memory_bytes)) {}
 
-  Result<bool> look();            // whether the first node should hear from it
+  struct Look {
+    bool has_news = false;  // the first node should hear from this store
+    Duration pause{};       // before the next look, so that looks take a small part of a core
+  };
+  Result<Look> look(std::span<const int> ranks);  // their processes
+
   Result<> send(Stream& stream);  // what look() has found; meets take_early_copies()
-  void finish(const std::vector<std::string>& taken);  // after each look() that has said yes
+
+  // After each look() that has had news. For each file that the first node has in an outdated
+  // version or lacks, and that no earlier call has named, it gives "PATH (why)".
+  std::vector<std::string> finish();
 
  private:
   struct Sent {
-    std::optional<local::FileState> taken;  // the last version that the first node has taken
-    local::FileState offered;               // the last version that it has answered for
-    Instant next_offer;
+    local::FileState offered;  // the last version that the node has answered for
+    bool has_digest = false;
+    bool is_taken = false;
+    bool is_doubtful = false;  // its times might not show a later change
+    bool was_declined = false;
+    Instant answered;
+    Instant next_transfer;
+    std::optional<Instant> busy_since;
   };
-  struct Lists;
+  struct Pending {
+    std::string path;
+    std::optional<std::uint64_t> digest;
+    bool is_doubtful = false;
+  };
 
-  void list(int directory, const std::string& path, local::FileStates& found) const;
-  void add_changed_files(const local::FileStates& found, const Lists& lists);
-  bool is_changed(const std::string& path, const local::FileState& now, const Lists& lists) const;
-  bool add_directory(const std::string& path, const local::FileStates& found, const Lists& lists);
-  void add_file(const std::string& path, const local::FileStates& found, const Lists& lists);
-  std::optional<OfferedFile> describe(const std::string& path, const Lists& lists);
+  Result<bool> find_news(std::span<const int> ranks);
+  void find_writers_if_due(std::span<const int> ranks);
+  std::optional<Pending> check(const std::string& path, const EarlyOffer& offer);
+  std::vector<Pending> find_pending(const EarlyOffer& offer);
+  bool needs_round(const std::vector<Pending>& pending) const;
+  void hold_files();
+  Result<Fd> open(const OfferedFile& file) const;
+  bool is_overdue() const;
+  void note_progress();
+  bool knows_all_of(const std::vector<HeldCopy>& held);
+  Result<> send_files(Stream& stream);
+  void note_answers(const std::vector<Answer>& answers, bool is_postponed);
 
   local::StoredRoot stored_;
+  std::function<std::uint64_t()> free_memory_bytes_;
   Fd top_;
-  Duration last_look_{};  // by the clock of the files
-  bool has_waiting_files_ = false;
-  bool has_offered_ = false;  // this store, or an earlier one
-  bool has_sent_ = false;     // the whole of this offer
+  StoreWalk walk_;             // the last
+  Duration answered_until_{};  // the first node has heard of all changes before this time
+  bool has_offered_ = false;   // this store, or an earlier one
+  std::optional<Instant> waiting_since_;  // in vain, for the files to rest
+  local::Writers writers_;
+  Instant next_search_;         // for those
+  Duration search_cpu_time_{};  // during this look
   std::map<std::string, Sent> sent_;
-  std::map<std::string, bool> directories_;  // of this look: whether files in them may go
   std::vector<OfferedFile> offer_;
-  std::map<std::string, Fd> open_;  // its files, whose names the ranks may give to later ones
+  std::set<std::string> doubtful_;  // of those
+  std::map<std::string, Fd> held_;  // of those, since the ranks may give their names to later ones
+  std::set<std::string> told_;
+  std::vector<std::string> to_tell_;
 };
 
 }  // namespace ferry::image::home

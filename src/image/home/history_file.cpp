@@ -48,12 +48,13 @@ struct SavedHistory {
   std::vector<NamedValue<Duration>> directories;
 };
 
-Result<> replace_durably(const std::string& path, ByteView bytes) {
+Result<> replace_durably(const std::string& path, ByteView bytes, Needed needed) {
   FERRY_TRY(make_private_directories(local::directory_of(path)));
   const std::string draft = fmt::format("{}.{:x}", path, random_number());
   const Fd file = FERRY_TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL));
   FERRY_TRY(write_all(file.get(), bytes));
-  if (fsync(file.get()) != 0 || rename(draft.c_str(), path.c_str()) != 0)
+  if ((needed == Needed::after_failure && fsync(file.get()) != 0) ||
+      rename(draft.c_str(), path.c_str()) != 0)
     return fail_errno("cannot write it out");
   return sync_files({path});
 }
@@ -81,7 +82,7 @@ History load_history(const std::string& path) {
           to_map(saved->directories)};
 }
 
-void save_history(const std::string& path, const History& history) {
+void save_history(const std::string& path, const History& history, Needed needed) {
   const auto& [changed, written, restored, named, ledger, directories] = history;
   const SavedHistory flat{{changed.begin(), changed.end()},
                           to_list(written),
@@ -89,8 +90,8 @@ void save_history(const std::string& path, const History& history) {
                           to_list(named),
                           ledger.lines(),
                           to_list(directories)};
-  const Result<> saved =
-      local::in_time([path, bytes = encode(flat)] { return replace_durably(path, bytes); });
+  const Result<> saved = local::in_time(
+      [path, bytes = encode(flat), needed] { return replace_durably(path, bytes, needed); });
   if (!saved) log_warning("files: {}: {}", path, saved.error().message);
 }
 

@@ -12,6 +12,10 @@ std::string history_path(const std::string& prefix, const std::string& first_nod
 // Neither waits long for a disk that hangs, and neither fails. Without its history, a later copy
 // keeps both versions of what differs.
 History load_history(const std::string& path);
-void save_history(const std::string& path, const History& history);
+// One that is needed at once gets its name before it is synced, so a swamped disk cannot delay
+// that.
+enum class Needed : bool { after_failure, at_once };
+void save_history(const std::string& path, const History& history,
+                  Needed needed = Needed::after_failure);
 
 }  // namespace ferry::image::home

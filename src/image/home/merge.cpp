@@ -1,4 +1,5 @@
 // The table of docs/reference/files-go-home.md, for each name that the group has.
+#include "base/timeouts/home.h"
 #include "image/home/placement.h"
 #include "image/local/parallel.h"
 
@@ -43,7 +44,13 @@ class NameMerger {
   bool has_kept_inode() const { return detail_.original == identity_of(*before_); }
   bool may_be_output() const { return before_->changed >= given_.job_started; }
   bool is_decided() const { return given_.earlier.changed.contains(path_); }  // by another copy
-  bool should_restore() const { return planning_.site != Site::kept && !is_decided(); }
+  // Whether what the node has done to this name was the work of its users, and of no prolog or
+  // boot.
+  bool is_kept() const {
+    return planning_.site == Site::kept || (given_.used_up_paths.contains(path_) &&
+                                            !planning_.has_gone_back && !planning_.has_new_root);
+  }
+  bool should_restore() const { return !is_kept() && !is_decided(); }
   bool may_change_name() const {
     return slot_.parent == nullptr || planning_.may_change_names_in(*slot_.parent);
   }
@@ -144,9 +151,11 @@ class NameMerger {
     if (before_ != nullptr && here != nullptr && planning_.site != Site::foreign &&
         !planning_.brought.contains(path_) &&
         (slot_.holds_original() || has_fit_directories(planning_, slot_))) {
-      if (is_version(*here, before_)) return update(*here);
+      const bool must_stay = is_version(*here, before_) && given_.paths_to_keep.contains(path_);
+      if (is_version(*here, before_) && !must_stay) return update(*here);
       if (have_equal_contents(*here, after_)) return merge_equal_changes(*here);
-      if (given_.half_written.contains(identity_of(*here))) FERRY_TRY(set_aside(planning_, slot_));
+      if (must_stay || given_.half_written.contains(identity_of(*here)))
+        FERRY_TRY(set_aside(planning_, slot_));
     }
     if (!may_change_name()) return leave_in_store();
     if (here == nullptr || slot_.real_path.empty() || !is_duplicate(*here) ||
@@ -305,9 +314,7 @@ class NameMerger {
   }
 
   // Whoever has overwritten it may not have known that it had come.
-  bool was_early_copy() const {
-    return planning_.site == Site::kept && given_.early_paths.contains(path_);
-  }
+  bool was_early_copy() const { return is_kept() && given_.early_paths.contains(path_); }
 
   Result<bool> is_superseded(const FileState& here) {
     if (planning_.has_only_grown(slot_)) return true;
@@ -325,13 +332,27 @@ class NameMerger {
     }
     const bool is_later = here.modified >= before_->modified;
     // An older version in a new inode may be another job's duplicate, in place of a lost file.
-    if (planning_.site == Site::kept || planning_.is_under_seal(here)) {
+    if (is_kept() || planning_.is_under_seal(here)) {
       const bool follows = is_later || here.changed < given_.ranks_left || slot_.holds_original() ||
                            (here.born != Duration() && here.born <= before_->changed);
       if (follows && is_renamed) planning_.to_save.push_back(path_);
       return follows;
     }
-    return false;  // a prolog may have staged it again, even into the same inode
+    if (!is_somebodys_log(here))
+      return false;  // a prolog may have staged it, even into the same inode
+    planning_.to_save.push_back(path_);
+    return true;
+  }
+
+  // A prolog writes its input at once, and has ended. This file is still open, or was begun after
+  // the group had left and has grown slowly.
+  bool is_somebodys_log(const FileState& here) const {
+    constexpr std::uint64_t log_bytes_per_second_max = 64 * kibibyte;
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(here.modified - here.born);
+    return S_ISREG(here.mode) &&
+           (planning_.has_writer(slot_) ||
+            (here.born > before_->changed && seconds >= timeouts::home_longest_staging &&
+             here.size <= log_bytes_per_second_max * seconds.count()));
   }
 
   Planning& planning_;

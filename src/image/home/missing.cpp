@@ -69,13 +69,18 @@ Result<> save(Planning& planning, const std::string& path) {
   return {};
 }
 
+// The script has removed this very version, as it would have without a move.
+Result<bool> was_taken_away(Planning& planning, const std::string& path) {
+  return planning.given.used_up_paths.contains(path) && !FERRY_TRY(planning.tree.slot(path))->file;
+}
+
 Result<> save_all(Planning& planning) {
   for (const std::string& path : planning.to_save) {
     const FileState& after = planning.versions.after.at(path);
     if (!S_ISREG(after.mode) || after.size == 0) continue;
     if (planning.given.has_room_to_save) {
       FERRY_TRY(save(planning, path));
-    } else {
+    } else if (!FERRY_TRY(was_taken_away(planning, path))) {
       planning.plan.unsaved.push_back(path);
     }
   }

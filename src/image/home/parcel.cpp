@@ -6,6 +6,7 @@
 #include "image/home/early_copies.h"
 #include "image/home/heirs.h"
 #include "image/home/history_file.h"
+#include "image/home/later_stores.h"
 #include "image/home/neighbours.h"
 #include "image/home/news.h"
 #include "image/home/store_marks.h"
@@ -81,6 +82,8 @@ Result<> send_versions(Stream& stream, const Versions& versions) {
   FERRY_TRY(send_long(stream, versions.is_file));
   FERRY_TRY(send_long(stream, versions.has_changes));
   FERRY_TRY(send_long(stream, versions.is_whole));
+  FERRY_TRY(send_map(stream, versions.lineages));
+  FERRY_TRY(send_long(stream, versions.was_cut_off));
   FERRY_TRY(send_long(stream, versions.has_had_receipt));
   return send_long(stream, versions.first_mount);
 }
@@ -98,6 +101,8 @@ Result<Versions> receive_versions(Stream& stream) {
   versions.is_file = FERRY_TRY(receive_long<bool>(stream));
   versions.has_changes = FERRY_TRY(receive_long<bool>(stream));
   versions.is_whole = FERRY_TRY(receive_long<bool>(stream));
+  versions.lineages = FERRY_TRY(receive_map<local::Lineage>(stream));
+  versions.was_cut_off = FERRY_TRY(receive_long<bool>(stream));
   versions.has_had_receipt = FERRY_TRY(receive_long<bool>(stream));
   versions.first_mount = FERRY_TRY(receive_long<std::string>(stream));
   return versions;
@@ -162,12 +167,18 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored, local::Decoys 
   }
   local::Ledger ledger = FERRY_TRY(local::read_ledger(stored));
   // The first node may have files that the group has since changed or removed.
-  if (local::has_early_copies(ledger)) root.has_changes = root.outdates_files = true;
+  const bool has_early_copies = local::has_early_copies(ledger);
+  if (has_early_copies) root.has_changes = root.outdates_files = true;
   ledger.merge(ledger.news_from(present));
   for (const std::string& path : local::drop_untouched_neighbours(ledger, found))
     root.stored.record.left_out.push_back(local::joined(stored.record.root, path));
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
+  if (has_early_copies) {
+    const auto lineages = FERRY_TRY(local::Lineages::read(stored));
+    for (const auto& [path, state] : root.versions.after)
+      root.versions.lineages[path] = lineages.of(path, state);
+  }
   root.versions.removal_times = local::read_removal_times(stored);
   root.versions.is_file = stored.is_file;
   root.versions.has_changes = root.has_changes;
@@ -200,6 +211,19 @@ void describe_root(const local::Record& record, const Tenure& tenure,
   circumstances.shared_directories = {record.shared_directories.begin(),
                                       record.shared_directories.end()};
   if (tenure.seals.contains(record.root)) circumstances.seal = tenure.seals.at(record.root);
+}
+
+void describe_early_copies(const EarlyBase& early, const Versions& versions,
+                           Circumstances& circumstances) {
+  circumstances.half_written = early.half_written;
+  circumstances.early_paths = early.paths;
+  for (const std::string& path : early.paths) {
+    if (!versions.before.contains(path)) circumstances.added_early_paths.insert(path);
+  }
+  circumstances.used_up_paths = early.used_up;
+  circumstances.paths_to_keep = early.to_keep;
+  circumstances.split_inodes = early.split_inodes;
+  circumstances.linked_inodes = linked_inodes_of(versions.before);
 }
 
 }  // namespace
@@ -312,21 +336,24 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   if (shares_news && versions.has_changes)
     circumstances.restored_by_others = restored_by_others(address.news_prefix, record.root);
   const local::MarkId mark = local::seal_id(address.job, record.home_node);
+  if (circumstances.site == Site::regained && !versions.is_file) {
+    if (auto own = heed_others_early_copies(record.root, mark, rest ? *rest : versions))
+      rest = std::move(own);
+  }
   EarlyBase early;
   if (is_first_node && versions.has_changes && !versions.is_file)
-    early =
-        FERRY_TRY(read_early_base(record.root, mark, rest ? *rest : versions, circumstances.site));
+    early = FERRY_TRY(read_early_base(record.root, mark, rest ? *rest : versions));
   if (early.versions) rest = std::move(early.versions);
-  circumstances.half_written = early.half_written;
-  circumstances.early_paths = early.paths;
-  for (const std::string& path : early.paths) {
-    if (!versions.before.contains(path)) circumstances.added_early_paths.insert(path);
-  }
-  circumstances.split_inodes = early.split_inodes;
+  describe_early_copies(early, versions, circumstances);
+  const bool shares_carried = is_successor && !address.news_prefix.empty() && !versions.is_file;
+  const auto carried =
+      shares_carried ? read_carried_root(address.news_prefix, record) : std::nullopt;
+  if (carried) rest = without_delivered(*carried, record, versions, circumstances);
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
   plan.history.named.merge(early.named);
-  if (shares_news)
-    leave_news(address.find_others_news_prefixes, record.root, versions, plan.history);
+  const auto of_other_jobs = [&] { return address.find_others_news_prefixes(record.home_node); };
+  if (shares_carried) note_carried_root(of_other_jobs, record, carried, versions.before);
+  if (shares_news) leave_news(of_other_jobs, record.root, versions, plan.history);
   if (shares_settled)
     note_settled(address.find_others_settled_prefixes, record, plan.history.named);
   history = std::move(plan.history);

@@ -37,7 +37,8 @@ class Recipient {
     std::string history_prefix;  // see history_path(); empty if the group has no other copy
     // Likewise, for what one job brings home while another is away from the same first node.
     std::string news_prefix;  // this job's
-    std::function<std::vector<std::string>()> find_others_news_prefixes;
+    // Of the jobs that are away from that node, which this one is or has replaced.
+    std::function<std::vector<std::string>(const std::string& node)> find_others_news_prefixes;
     // Likewise, for what has come home to a node that may yet give another node's files their
     // names.
     std::string output_prefix;

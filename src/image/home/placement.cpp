@@ -123,6 +123,15 @@ Result<> link_to_staying_files(Planning& planning) {
   return {};
 }
 
+// The node had freed the name before the group made another directory for it. A later move gives
+// that another time of birth.
+bool was_renamed_before_successor(const Planning& planning, const Slot& slot) {
+  const FileState* anew = find(planning.after, slot.path());
+  return is_directory(slot.before) && is_directory(anew) && slot.renamed_to->file &&
+         !planning.detail_of(slot.path()).original &&
+         slot.renamed_to->file->changed < std::min(anew->born, anew->modified);
+}
+
 }  // namespace
 
 bool may_replace(const Planning& planning, const Slot& slot) {
@@ -189,7 +198,9 @@ void note_renames_on_node(Planning& planning, const Slot& slot) {
   for (const Slot* each = &slot; each != nullptr; each = each->parent) {
     if (each->renamed_to != nullptr) highest = each;
   }
-  if (highest == nullptr || planning.given.earlier.changed.contains(highest->path())) return;
+  if (highest == nullptr || planning.given.earlier.changed.contains(highest->path()) ||
+      was_renamed_before_successor(planning, *highest))
+    return;
   const Clash clash{.path = highest->path(),
                     .other_path = highest->renamed_to->path(),
                     .job_has_name = !is_directory(highest->before),

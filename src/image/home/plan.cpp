@@ -35,6 +35,15 @@ bool takes_something_away(const History& earlier, const Step& step) {
 
 }  // namespace
 
+std::set<std::uint64_t> linked_inodes_of(const FileStates& files) {
+  std::set<std::uint64_t> all;
+  std::set<std::uint64_t> linked;
+  for (const auto& [path, file] : files) {
+    if (!all.insert(file.inode).second) linked.insert(file.inode);
+  }
+  return linked;
+}
+
 bool stays_below_root(const std::string& path) {
   const auto names = split(path, "/");
   return !names.empty() && path.front() != '/' && std::ranges::count(names, "..") == 0;

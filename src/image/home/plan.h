@@ -9,6 +9,7 @@
 #include <set>
 
 #include "image/home/real_files.h"
+#include "image/local/early_list.h"
 #include "image/local/removal_times.h"
 #include "image/local/seal.h"
 
@@ -24,6 +25,9 @@ struct Versions {
   bool is_file = false;               // see StoredRoot
   bool has_changes = true;
   bool is_whole = true;  // or else a file that the group has removed may be the last of a lost one
+  std::map<std::string, local::Lineage> lineages;  // of `after`, if early copies have gone ahead
+  bool was_cut_off =
+      false;  // its agent has not seen its ranks end, so its disk may have lost writes
   bool has_had_receipt = false;  // so the first node's files may be later ones, however alike
 };
 
@@ -66,7 +70,10 @@ struct Circumstances {
   std::set<Identity> half_written;            // perhaps, by a return that was cut short
   std::set<std::string> early_paths;          // whose version that left is an early copy
   std::set<std::string> added_early_paths;    // those of them under which no file has left
-  std::set<std::uint64_t> split_inodes;       // see EarlyBase
+  std::set<std::string> used_up_paths;        // that the node's users have changed, and no prolog
+  std::set<std::string> paths_to_keep;        // likewise
+  std::set<std::uint64_t> split_inodes;       // likewise
+  std::set<std::uint64_t> linked_inodes;      // that left with several names, before any early copy
   bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in
   bool is_heir = false;                       // see Tenure
@@ -131,6 +138,8 @@ struct Plan {
   std::vector<std::string> unsaved;   // only the copy has these, for want of room or of rights
   std::string disk_failure;  // why the disk is not proven to have a copy that has no changes
 };
+
+std::set<std::uint64_t> linked_inodes_of(const FileStates& files);  // those with several names
 
 bool stays_below_root(const std::string& path);
 

@@ -23,7 +23,9 @@ Result<> set_aside_if_entries_are(Planning& planning, Slot& directory,
 // A socket does not travel, so the group has removed the directory without meeting it.
 Result<> remove_directory(Planning& planning, Slot& slot) {
   if (!slot.is_directory() || slot.real_path.empty()) return {};
-  if (planning.site == Site::foreign && !is_heirs_input(planning, slot, *slot.before)) return {};
+  if (planning.site == Site::foreign && !is_heirs_input(planning, slot, *slot.before) &&
+      !is_directory(find(planning.given.earlier.restored, slot.path())))
+    return {};
   const std::vector<Slot*> entries = FERRY_TRY(entries_of(planning, slot));
   const auto is_old_socket = [&](const Slot* entry) {
     return entry->file && S_ISSOCK(entry->file->mode) &&
@@ -83,7 +85,9 @@ Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
     const bool is_new = planning.site == Site::kept && !slot.holds_original();
     planning.plan.clashes.push_back({.path = path, .is_tie = !is_new});
   } else if (is_unused) {
-    if (!planning.versions.is_whole && here->size > 0) return set_aside(planning, slot);
+    if ((!planning.versions.is_whole || planning.given.paths_to_keep.contains(path)) &&
+        here->size > 0)
+      return set_aside(planning, slot);
     planning.tree.remove(slot);
   } else if (is_stale(planning, slot, *slot.before) ||
              is_heirs_input(planning, slot, *slot.before)) {
@@ -156,10 +160,9 @@ Result<> set_old_names_aside(Planning& planning) {
 }
 
 Result<> plan_removals(Planning& planning) {
-  std::set<std::uint64_t> inodes;
-  for (const FileState& left : planning.versions.before | std::views::values) {
-    if (!inodes.insert(left.inode).second) planning.linked_inodes.insert(left.inode);
-  }
+  planning.linked_inodes = linked_inodes_of(planning.versions.before);
+  planning.linked_inodes.insert(planning.given.linked_inodes.begin(),
+                                planning.given.linked_inodes.end());
   std::set<std::string> removed;
   for (const Slot& slot : planning.tree.slots()) {
     if (slot.before == nullptr || slot.parent == nullptr) continue;

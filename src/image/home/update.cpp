@@ -9,6 +9,7 @@
 #include "image/files/sync.h"
 #include "image/home/apply.h"
 #include "image/home/clones.h"
+#include "image/home/free_room.h"
 #include "image/home/open_way.h"
 #include "image/home/own_copies.h"
 #include "image/home/real_root.h"
@@ -75,23 +76,10 @@ class RewriteList {
   std::string path_;
 };
 
-// None unless a quota allows less than `wanted_bytes`. No call tells that for every kind of quota,
-// so a file without a name reserves the room, part by part.
-std::optional<std::uint64_t> room_under_quota(const RealFiles& real, std::uint64_t wanted_bytes) {
-  const Fd trial(openat(real.top(), ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  const auto part_bytes =
-      static_cast<off_t>(std::max<std::uint64_t>(wanted_bytes / 64, 64 * kibibyte));
-  for (off_t held = 0; std::cmp_less(held, wanted_bytes); held += part_bytes) {
-    if (fallocate(trial.get(), FALLOC_FL_KEEP_SIZE, held, part_bytes) != 0)
-      return errno == EDQUOT ? std::optional<std::uint64_t>(held) : std::nullopt;
-  }
-  return std::nullopt;
-}
-
 // How many of the first steps must be taken before the plan's files fit. None if they never do.
 std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions& versions,
                                                 const RealFiles& real) {
-  struct statvfs disk{};
+  struct statvfs disk {};
   if (fstatvfs(real.top(), &disk) != 0 || disk.f_blocks == 0) return 0;
   std::uint64_t free_bytes = (real.user() == 0 ? disk.f_bfree : disk.f_bavail) * disk.f_frsize;
   std::uint64_t free_inodes = disk.f_files == 0 ? UINT32_MAX : disk.f_favail;
@@ -106,7 +94,7 @@ std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions
   const bool has_choice =
       !plan.saved_in.empty() || std::ranges::count(plan.steps, Kind::remove, &Step::kind) > 0;
   if (has_choice && needed_bytes > 0 && needed_bytes + margin_bytes <= free_bytes) {
-    free_bytes = room_under_quota(real, needed_bytes + margin_bytes).value_or(free_bytes);
+    free_bytes = room_under_quota(real.top(), needed_bytes + margin_bytes).value_or(free_bytes);
   }
   std::map<std::uint64_t, std::uint32_t> removed_links;
   for (std::size_t count = 0; const Step& step : plan.steps) {
@@ -130,7 +118,7 @@ std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions
 Room room_for_copies(const std::vector<std::string>& paths, const Versions& versions,
                      const RealFiles& real) {
   constexpr std::uint64_t in_memory_bytes_max = 32 * mebibyte;
-  struct statvfs disk{};
+  struct statvfs disk {};
   if (fstatvfs(real.top(), &disk) != 0) return {};
   std::uint64_t bytes = 0;
   for (const std::string& path : paths) bytes += 2 * versions.details.at(path).allocated_bytes;
@@ -139,7 +127,7 @@ Room room_for_copies(const std::vector<std::string>& paths, const Versions& vers
   const std::uint64_t free_bytes = disk.f_blocks == 0 ? bytes : disk.f_bavail * disk.f_frsize;
   bytes = std::min(bytes, free_bytes);
   const std::uint64_t tried_bytes = std::min(bytes, free_bytes / 4 * 3);
-  return {room_under_quota(real, tried_bytes).value_or(bytes) / 2,
+  return {room_under_quota(real.top(), tried_bytes).value_or(bytes) / 2,
           disk.f_files == 0 ? UINT32_MAX : disk.f_favail / 2};
 }
 
@@ -160,7 +148,7 @@ Result<> check_mounted(const std::string& root, const Versions& versions) {
   // The dot wakes an automounter.
   const std::optional<local::Status> now = local::status_at(AT_FDCWD, root + "/.");
   if (now && identity_of(local::state_of(*now, {}, 0)) == identity_of(left->second)) return {};
-  struct statx point{};
+  struct statx point {};
   if (statx(AT_FDCWD, (versions.first_mount + "/.").c_str(), 0, 0, &point) == 0 &&
       (point.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0)
     return {};

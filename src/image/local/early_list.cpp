@@ -16,52 +16,113 @@ constexpr std::string_view early_kind = "early";
 constexpr std::string_view early_draft_kind = "draft";
 constexpr Version early_copies_line{};  // no file has these digests
 
+// As release 0.4 has written it.
+struct ListOfRelease4 {
+  struct Copy {
+    std::string path;
+    bool is_new = false;
+    std::optional<FileState> present;
+    std::optional<FileState> next;
+  };
+  std::uint32_t generation = 0;
+  std::vector<Copy> copies;
+};
+
+EarlyList decode_early_list(ByteView bytes) {
+  if (Result<EarlyList> list = decode<EarlyList>(bytes)) return std::move(*list);
+  const auto old = decode<ListOfRelease4>(bytes).value_or(ListOfRelease4());
+  EarlyList list{old.generation};
+  for (const auto& [path, is_new, present, next] : old.copies)
+    list.copies.push_back({path, is_new, present, next});
+  return list;
+}
+
 }  // namespace
+
+Result<Lineages> Lineages::read(const StoredRoot& store) {
+  Lineages found;
+  found.generation_ = store.record.generation;
+  found.originals_ = FERRY_TRY(Originals::read(store)).value_or(Originals());
+  for (const auto& [path, state] : FERRY_TRY(read_states(store.file("arrived"))))
+    found.arrived_[identity_of(state)] = state;
+  return found;
+}
+
+Lineage Lineages::of(const std::string& path, const FileState& now) const {
+  Lineage lineage{originals_.of(path, identity_of(now)), identity_of(now), generation_};
+  if (const FileState* arrived = on_arrival(now)) lineage.on_arrival = arrived->modified;
+  return lineage;
+}
+
+const FileState* Lineages::on_arrival(const FileState& now) const {
+  const auto found = arrived_.find(identity_of(now));
+  return found != arrived_.end() ? &found->second : nullptr;
+}
+
+// Inode numbers are used again, so without a time of birth they prove nothing. A move gives every
+// file a new inode, so only the version that it has carried can be known again.
+bool EarlyCopy::is_copy_of(const Lineage& file) const {
+  if (!present || file.own.type != (present->mode & S_IFMT)) return false;
+  if (file.original == identity_of(*present)) return true;
+  const bool is_directory = S_ISDIR(present->mode);
+  if (lineage.generation == 0) return is_directory;
+  if (file.original || lineage.original) return file.original == lineage.original;
+  if (file.generation == lineage.generation)
+    return file.own == lineage.own && (is_directory || file.own.born != Duration());
+  return file.on_arrival && (is_directory || file.on_arrival == present->modified);
+}
 
 std::string early_list_path(const std::string& root, MarkId id) {
   return joined(root, mark_name(early_kind, id));
 }
 
-Result<EarlyList> read_early_list(const std::string& root, MarkId id) {
-  const std::string path = early_list_path(root, id);
-  const std::optional<Status> status = status_at(AT_FDCWD, path);
-  if (status ? status->owner != geteuid() : has_vanished(errno) || errno == EACCES)
-    return EarlyList();
-  const Fd file = open_own_mark(path, O_RDONLY);
-  if (!file) return fail_errno("cannot read {}", path);
-  return decode<EarlyList>(as_bytes(FERRY_TRY(read_to_end(file.get())))).value_or(EarlyList());
+// In a directory like /tmp, another user may have taken the name.
+Result<EarlyList> read_early_list(int top, MarkId id) {
+  const std::string name = mark_name(early_kind, id);
+  const Fd place = open_below(top, name, O_PATH);
+  if (!place && (has_vanished(errno) || errno == EACCES)) return EarlyList();
+  const std::optional<Status> status = status_at(place.get(), "");
+  if (!status) return fail_errno("cannot read {}", name);
+  if (status->owner != geteuid() || !S_ISREG(status->mode)) return EarlyList();
+  return decode_early_list(as_bytes(FERRY_TRY(read_file(path_to(place.get())))));
 }
 
-Fd make_early_draft(int root) {
-  return open_below(root, ".", O_TMPFILE | O_RDWR, S_IRUSR | S_IWUSR);
+Result<EarlyList> read_early_list(const std::string& root, MarkId id) {
+  const Result<Fd> top = open_guarded(root, O_PATH | O_DIRECTORY);
+  if (top) return read_early_list(top->get(), id);
+  const int reason = top.error().error_number;
+  if (has_vanished(reason) || reason == EACCES) return EarlyList();
+  return tl::unexpected(top.error());
+}
+
+bool has_early_list(int top, MarkId id) {
+  return status_at(top, mark_name(early_kind, id)).has_value();
+}
+
+Fd make_early_draft(int directory) {
+  return open_below(directory, ".", O_TMPFILE | O_RDWR, S_IRUSR | S_IWUSR);
 }
 
 bool link_early_draft(int draft, int directory, const std::string& name) {
   return linkat(AT_FDCWD, path_to(draft).c_str(), directory, name.c_str(), AT_SYMLINK_FOLLOW) == 0;
 }
 
-// A link cannot replace a file, so the draft has a name of its own for an instant.
-bool replace_by_early_draft(const std::string& root, MarkId id, int draft, int directory,
-                            const std::string& name) {
-  const TimedDirectory marked(root);
-  const std::string interim = mark_name(early_draft_kind, id);
-  unlinkat(marked.top(), interim.c_str(), 0);
-  if (!link_early_draft(draft, marked.top(), interim)) return false;
-  if (renameat(marked.top(), interim.c_str(), directory, name.c_str()) == 0)
-    return marked.finish_change();
-  const int reason = errno;
-  unlinkat(marked.top(), interim.c_str(), 0);
-  errno = reason;
-  return false;
+std::string early_draft_name(MarkId id) {
+  return mark_name(early_draft_kind, id) + "-copy";
 }
 
-Result<> write_early_list(const std::string& root, MarkId id, const EarlyList& list) {
-  const Fd top = FERRY_TRY(open_guarded(root, O_PATH | O_DIRECTORY));
-  const Fd file = make_early_draft(top.get());
+// A link cannot replace a file, so the draft has a name of its own for an instant.
+Result<> write_early_list(int top, MarkId id, const EarlyList& list) {
+  const TimedDirectory marked(open_below(top, ".", O_RDONLY | O_DIRECTORY));
+  const std::string name = mark_name(early_kind, id);
+  const std::string interim = mark_name(early_draft_kind, id);
+  const Fd file = make_early_draft(top);
+  unlinkat(top, interim.c_str(), 0);
   if (file && write_all(file.get(), encode(list)) && fsync(file.get()) == 0 &&
-      replace_by_early_draft(root, id, file.get(), top.get(), mark_name(early_kind, id)))
+      link_early_draft(file.get(), top, interim) &&
+      renameat(top, interim.c_str(), top, name.c_str()) == 0 && marked.finish_change())
     return {};
-  return fail_errno("cannot write {}", early_list_path(root, id));
+  return fail_errno("cannot write {}", name);
 }
 
 void remove_early_list(const std::string& root, MarkId id) {
@@ -69,12 +130,16 @@ void remove_early_list(const std::string& root, MarkId id) {
   remove_mark(root, mark_name(early_kind, id));
 }
 
+std::vector<MarkId> early_lists_in(const std::string& root) {
+  return marks_in(root, early_kind);
+}
+
 bool is_early_copy(const std::string& root, std::uint64_t inode) {
   const auto has_inode = [inode](const EarlyCopy& copy) {
     return (copy.present && copy.present->inode == inode) ||
            (copy.next && copy.next->inode == inode);
   };
-  return std::ranges::any_of(marks_in(root, early_kind), [&](MarkId id) {
+  return std::ranges::any_of(early_lists_in(root), [&](MarkId id) {
     return std::ranges::any_of(read_early_list(root, id).value_or(EarlyList()).copies, has_inode);
   });
 }

@@ -29,8 +29,9 @@ struct Note {
     parted,       // ranks wait for a shared window, and the move that would join them has failed
     late,         // the node's drain has begun, and will miss its deadline
     flooded,      // the node has no memory for more messages that a rank has not received
+    outdated,     // a first node cannot get a file that ranks have changed on this node
   };
-  static constexpr std::size_t kind_count = 19;
+  static constexpr std::size_t kind_count = 20;
 
   Kind kind = Kind::draining;
   std::string text;
@@ -41,7 +42,7 @@ constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
       "draining",    "drained",  "drain_failed", "reopened",  "suspected", "cleared",  "stayed",
       "cut",         "mended",   "stalled",      "unmovable", "rejoined",  "fallback", "long_drain",
-      "local_files", "replaced", "parted",       "late",      "flooded"};
+      "local_files", "replaced", "parted",       "late",      "flooded",   "outdated"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }

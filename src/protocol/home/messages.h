@@ -168,7 +168,7 @@ struct FirstNode {
 struct Hello {
   Permit permit{};   // for an agent that has not served the caller's job, nor was started for it
   std::string node;  // the name of the node that is called
-  bool is_early = false;  // as in Bring; the callee may leave at any time
+  bool is_early = false;  // see Bring::early_root; the callee may leave at any time
 };
 
 // Answered by Gathered or Refused. The holder works only on the stores whose first node is listed,
@@ -242,7 +242,7 @@ struct Bring {
   std::vector<RankEpoch> ranks;  // of the copy, if this is all of it and the holder would keep none
   ReceiptOrder receipts;
   HealthCheck health_check;  // the Gather's
-  bool is_early = false;     // the job runs, and these are early copies; Summary::paths answers
+  std::string early_root;    // if the job runs, and these are early copies of files in that root
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream

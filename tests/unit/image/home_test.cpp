@@ -7,6 +7,7 @@
 #include <fstream>
 #include <random>
 
+#include "image/home/later_stores.h"
 #include "image/home/update.h"
 #include "image/local/changes.h"
 #include "image/local/older_files.h"
@@ -129,6 +130,79 @@ TEST_F(Home, AppliesChangesRemovalsAndRenames) {
   EXPECT_EQ(tree_of(home_), tree_of(copy_));
   const FileState same = states_of(home_)["same"];
   EXPECT_EQ(std::tuple(same.inode, same.mode & 0777, same.modified), std::tuple(inode, 0600U, 5s));
+}
+
+TEST_F(Home, FreesTheNameOfADirectoryThatTheNodeHadRenamedFirst) {
+  leave_after("mkdir first second; echo 1 >first/x; echo 1 >second/x");
+  run_in(home_, "mv first first.kept; sleep 0.05");
+  run_in(copy_, "for d in first second; do rm -r $d; mkdir $d; echo 2 >$d/x; done; sleep 0.05");
+  run_in(home_, "mv second second.kept");
+  EXPECT_THAT(plan().clashes, ElementsAre(testing::Field(&Clash::path, "second")));
+}
+
+// Two runs have left `first_` at different moments, and `home_` is its successor.
+class LaterStore : public Home {
+ protected:
+  void SetUp() override {
+    first_ = top_ / "first";
+    run_in(top_, "mkdir first; cd first; mkdir d; for f in raw own d/x old; do printf 1 >$f; done");
+    given_.site = Site::foreign;
+    given_.is_successor = given_.is_heir = true;
+    given_.job_started = unix_time() + 1h;  // so all that is input
+  }
+
+  FileStates depart(const std::string& copy) {
+    run_in(top_, fmt::format("rm -rf {0}; cp -a first {0}; sleep 0.05", copy));
+    FileStates origin = states_of(first_);
+    origin["."] = **local::read_state(first_);
+    return origin;
+  }
+
+  void deliver(const FileStates& carried) {
+    Versions all = versions();
+    all.after["."] = **local::read_state(copy_);
+    const Versions rest = without_delivered({carried}, {.root = home_}, all, given_);
+    const Result<Plan> plan = merge_into(home_, rest, given_, supply());
+    ASSERT_TRUE(plan) << plan.error().message;
+    EXPECT_THAT(plan->clashes, IsEmpty());
+  }
+
+  fs::path first_;
+};
+
+TEST_F(LaterStore, DeliversOnlyItsOwnChanges) {
+  const FileStates carried = depart("home");
+  before_ = depart("copy");
+  run_in(home_, "rm raw; printf 2 >old; printf 2 >summary");
+  run_in(copy_, "printf 3 >own; printf 3 >new; rm -r d");
+  deliver(carried);
+  EXPECT_EQ(tree_of(home_), (Tree{{"old", "2"}, {"summary", "2"}, {"own", "3"}, {"new", "3"}}));
+}
+
+TEST_F(LaterStore, DoesNotUndoWhatALaterDepartureHasBrought) {
+  before_ = depart("copy");
+  run_in(first_, "rm -r raw d; printf 2 >old; printf 2 >summary");
+  const FileStates carried = depart("home");
+  run_in(copy_, "printf 3 >own");
+  deliver(carried);
+  EXPECT_EQ(tree_of(home_), (Tree{{"old", "2"}, {"summary", "2"}, {"own", "3"}}));
+}
+
+TEST_F(LaterStore, BringsWhatTheNodeHadChangedBetweenTheDepartures) {
+  const FileStates carried = depart("home");
+  run_in(first_, "rm -r raw d; printf 2 >old; printf 2 >summary");
+  before_ = depart("copy");
+  run_in(home_, "printf 3 >own");
+  deliver(carried);
+  EXPECT_EQ(tree_of(home_), (Tree{{"old", "2"}, {"summary", "2"}, {"own", "3"}}));
+}
+
+TEST_F(LaterStore, DeliversEverythingToADiskThatWasWiped) {
+  const FileStates carried = depart("home");
+  before_ = depart("copy");
+  run_in(home_, "rm -r *");
+  deliver(carried);
+  EXPECT_EQ(tree_of(home_), tree_of(first_));
 }
 
 TEST_F(Home, LeavesWhatOnlyTheNodeHasChanged) {
