@@ -23,20 +23,31 @@ bool is_up_to_date(const EarlyCopy& copy, const Versions& versions) {
          (!is_directory(after) || is_same_file(copy, versions));
 }
 
-// What a disk shows of writes that it has not got: a file that has zeros, ends with a page or is
-// back at an earlier version, and a directory that has never had the name.
-bool shows_lost_write(const EarlyCopy& copy, const Versions& versions) {
+// A rename of a directory leaves the times of its entries as they were.
+bool lies_in_same_directories(const EarlyRoot& early, std::string path, const Versions& versions) {
+  while ((path = local::directory_of(path)) != ".") {
+    const EarlyCopy* directory = early.find(path);
+    if (directory != nullptr && versions.after.contains(path) && !is_same_file(*directory, versions))
+      return false;
+  }
+  return true;
+}
+
+// What a disk shows of writes that it has not got: a file that has zeros or ends with a page, and a
+// file or a directory whose last change came before the copy's version.
+bool shows_lost_write(const EarlyRoot& early, const EarlyCopy& copy, const Versions& versions) {
   if (!copy.present || !S_ISREG(copy.present->mode)) return false;
   const FileState& whole = *copy.present;
-  if (const FileState* after = find(versions.after, copy.path))
-    return after->modified < whole.modified ||
-           (after->size < whole.size && after->size % (4 * kibibyte) == 0) ||
-           (after->contents_digest == 0 && whole.contents_digest != 0);
-  std::string above = local::directory_of(copy.path);
-  while (above != "." && !versions.after.contains(above)) above = local::directory_of(above);
-  const FileState* directory = find(versions.after, above);
-  return directory != nullptr &&
-         directory->modified < std::min(whole.modified, copy.lineage.own.born);
+  const FileState* after = find(versions.after, copy.path);
+  if (after != nullptr && ((after->size < whole.size && after->size % (4 * kibibyte) == 0) ||
+                           (after->contents_digest == 0 && whole.contents_digest != 0)))
+    return true;
+  std::string nearest = copy.path;
+  while (nearest != "." && !versions.after.contains(nearest)) nearest = local::directory_of(nearest);
+  const Duration made = after != nullptr ? whole.modified : std::min(whole.modified, copy.lineage.own.born);
+  return versions.after.contains(nearest) && versions.after.at(nearest).changed < made &&
+         !(after != nullptr && have_equal_contents(*after, whole)) &&
+         lies_in_same_directories(early, copy.path, versions);
 }
 
 // The group may have removed a file whose successor the disk has not got.
@@ -50,7 +61,7 @@ bool has_lost_writes(const EarlyRoot& early, const Versions& versions) {
   return versions.was_cut_off &&
          (std::ranges::any_of(versions.after, is_blank_and_unknown) ||
           std::ranges::any_of(early.copies() | std::views::values,
-                              [&](const auto& copy) { return shows_lost_write(copy, versions); }));
+                              [&](const auto& copy) { return shows_lost_write(early, copy, versions); }));
 }
 
 // Without early copies, the return would have had the room that the outdated ones take. One that
@@ -126,6 +137,10 @@ class BaseReader {
   Result<EarlyBase> run(bool keeps_outdated_copies) {
     find_separate_copies();
     for (const EarlyCopy& copy : early_.copies() | std::views::values) {
+      if (!copy.is_new && copy.present && S_ISDIR(copy.present->mode)) {
+        if (copy.is_used_up && early_.is_missing(copy.path)) base_.used_up_directories.insert(copy.path);
+        continue;
+      }
       const std::optional<FileState> here = FERRY_TRY(early_.real().stat(copy.path));
       if (copy.is_used_up && copy.is_new && !given_.after.contains(copy.path)) continue;
       if (here) FERRY_TRY(read_present(copy, *here));

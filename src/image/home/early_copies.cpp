@@ -108,6 +108,7 @@ class EarlyRound {
                                   : have_equal_rights(*here, file.state))) {
       directories_[file.path] = std::nullopt;
       answers_[index].kind = Reply::taken;
+      if (file.left) root_.watch_directory(file.path, *here);
       if (root_.has_copy(file.path, *here)) root_.note_lineage(file.path, file.lineage);
     } else {
       answers_[index] = declined("that directory is gone there, or has other rights");

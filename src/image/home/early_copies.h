@@ -43,6 +43,7 @@ struct EarlyBase {
   std::set<std::string> paths;       // of the copies in `versions`
   std::set<std::string> used_up;     // those of them that the script has changed or taken away
   std::set<std::string> to_keep;     // those of them that may be better than what the store has
+  std::set<std::string> used_up_directories;  // that had left, and that the script has taken away
   // The group's files of which a name has got a separate copy. The return links them.
   std::set<std::uint64_t> split_inodes;
 };

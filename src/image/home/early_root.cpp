@@ -143,6 +143,11 @@ void EarlyRoot::note_lineage(const std::string& path, const local::Lineage& line
     has_changed_ |= std::exchange(copy->second.lineage, lineage) != lineage;
 }
 
+void EarlyRoot::watch_directory(const std::string& path, const FileState& here) {
+  const EarlyCopy entry{.path = path, .present = here, .seen_by = this_agent()};
+  has_changed_ |= path != "." && copies_.emplace(path, entry).second;
+}
+
 Result<> EarlyRoot::save() {
   if (!has_changed_) return {};
   local::EarlyList list{generation_};

@@ -39,6 +39,7 @@ class EarlyRoot {
   // With `was_named`, it has had the name even if the script has already taken it away.
   void confirm(const std::string& path, bool was_named = false);
   void note_lineage(const std::string& path, const local::Lineage& lineage);
+  void watch_directory(const std::string& path, const FileState& here);  // that has left
   Result<> save();  // if the list has changed
 
   // Removes these copies, the latest first, and gives the paths of those that were there. One that

@@ -221,6 +221,15 @@ void describe_early_copies(const EarlyBase& early, const Versions& versions,
     if (!versions.before.contains(path)) circumstances.added_early_paths.insert(path);
   }
   circumstances.used_up_paths = early.used_up;
+  // A working directory that has gone was more likely wiped.
+  std::set<std::string> directories = early.used_up_directories;
+  std::erase_if(directories, [&](const std::string& directory) {
+    return std::ranges::any_of(circumstances.work_directories,
+                               [&](const auto& work) { return local::is_within(work, directory); });
+  });
+  for (const auto& [path, state] : versions.before) {
+    if (local::is_within_any(path, directories)) circumstances.used_up_paths.insert(path);
+  }
   circumstances.paths_to_keep = early.to_keep;
   circumstances.split_inodes = early.split_inodes;
   circumstances.linked_inodes = linked_inodes_of(versions.before);

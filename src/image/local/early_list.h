@@ -34,6 +34,8 @@ class Lineages {
   std::map<Identity, FileState> arrived_;
 };
 
+// A directory that has left is on the list too if a copy lies in it, since the script may take it
+// away with that copy.
 struct EarlyCopy {
   std::string path;                  // below the root
   bool is_new = false;               // the name did not leave with the group
