@@ -224,7 +224,13 @@ class Job:
 
     def status(self):
         with contextlib.suppress(ValueError):
-            return json.loads(self.site.head.ferry("status", "--job", self.name, "--json")[1])
+            said = self.site.head.ferry("status", "--job", self.name, "--json")[1]
+            return json.loads(said[said.index("{"):])
+
+    def kill_launcher(self):
+        pid = self.launcher.pid
+        os.kill(int(Path(f"/proc/{pid}/task/{pid}/children").read_text()), signal.SIGKILL)
+        self.launcher.wait()
 
     def end(self, seconds=60):
         (self.orders / "stop").touch()

@@ -1,6 +1,6 @@
 # n1 is drained, and replaced by n4. Then n2 is drained, onto n4, and switched off. The job ends, n2 returns, and `ferry recover` runs. The job is started again.
 # Rule (patching.md): n1's files go to its successor, so rank 0 reads its own restart file there. In a control run n2 stays on.
-# Cause: a successor counts as a spare that began without ranks, and so as the heir of n2. The files that have just come home there are set aside as older ones.
+# Cause: Recipient::update_root() in image/home/parcel.cpp notes no own_output for a successor, so takes_name() takes its files for another job's outdated copies.
 PYTHONPATH=$CASES python3 - <<'END'
 from cluster import *
 
