@@ -1,6 +1,8 @@
 // ferry agent: the daemon of one node.
 #include <fcntl.h>
 #include <malloc.h>
+#include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -31,6 +33,22 @@
 
 namespace ferry::cli {
 namespace {
+
+// A move takes several threads for each rank. Each would reserve a stack of `ulimit -s`, and most
+// an arena of 64 MiB. Shared arenas are slower, so an agent without `ulimit -v` keeps its own.
+Result<> fit_threads_into_address_limit() {
+  constexpr int arenas_max = 2;
+  constexpr std::size_t stack_bytes = 2 * mebibyte;  // as under `ulimit -s unlimited`
+  rlimit limit{};
+  if (getrlimit(RLIMIT_AS, &limit) != 0) return fail_errno("cannot read `ulimit -v`");
+  if (limit.rlim_cur == RLIM_INFINITY) return {};
+  mallopt(M_ARENA_MAX, arenas_max);
+  pthread_attr_t attributes{};
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, stack_bytes);
+  errno = pthread_setattr_default_np(&attributes);
+  return errno == 0 ? Result<>() : fail_errno("cannot set the size of the threads' stacks");
+}
 
 struct AgentArguments {
   std::string listen = fmt::format("0.0.0.0:{}", default_agent_port);
@@ -157,6 +175,7 @@ Result<int> serve(const AgentArguments& options) {
   // By default malloc raises this threshold by itself, and every thread's arena then keeps a move's
   // buffers.
   mallopt(M_MMAP_THRESHOLD, 256 * kibibyte);
+  FERRY_TRY(fit_threads_into_address_limit());
 
   using Lifetime = agent::Daemon::Lifetime;
   net::Loop loop;

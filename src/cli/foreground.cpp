@@ -45,6 +45,7 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
   console_.on_event([this](const protocol::history::Event& event) {
     log_.add(event);
     drained_.add(event);
+    server_caches_.add(event);
   });
   mesh_.subscribe<protocol::move::Message>(
       net::Topic::move,
@@ -58,6 +59,7 @@ int Foreground::follow() {
     drained_.record_files_away(console_.spec(), console_.reported_stores());
     job_exit_->exit_status = homecoming_.finish(job_exit_->exit_status);
     drained_.record_empty_nodes(console_.spec(), homecoming_.stores().all());
+    server_caches_.refresh(console_.spec());
     log_.end(*job_exit_);
   }
   if (detach_outcome_ == Console::DetachOutcome::lost_touch) {
@@ -140,6 +142,7 @@ void Foreground::interrupt(int number) {
   } else if (Clock::now() > *interrupted_ + timeouts::repeated_interrupt) {
     if (!job_exit_) job_exit_ = {128 + number, "stopped waiting for the job to end"};
     homecoming_.interrupt();
+    server_caches_.interrupt();
     hurry();
     loop_.stop();
   }

@@ -8,6 +8,7 @@
 #include "cli/home/homecoming.h"
 #include "cli/launch/drained_nodes.h"
 #include "cli/pending_stop.h"
+#include "cli/server_caches.h"
 #include "cli/step_poll.h"
 
 namespace ferry::cli {
@@ -48,6 +49,7 @@ class Foreground {
   Console console_;
   Homecoming homecoming_;
   DrainedNodes drained_;
+  ServerCaches server_caches_{loop_};
   agent::WitnessPost witness_;
   std::optional<StepPoll> step_poll_;
   net::Timer suspension_;

@@ -68,6 +68,21 @@ bool lacks_launcher(const Contact& contact) {
          !overview->facts.ending->was_taken;
 }
 
+// A store that only waits for a silent node has given its files their names where it is.
+Result<> check_returned(const Contact& contact) {
+  const auto stores = image::local::in_time(
+      [job = contact.credentials.job] { return agent::home::read_stores(job); });
+  for (const protocol::home::StoreEntry& store :
+       stores ? stores->owed() : protocol::home::StoreEntries()) {
+    if (store.stage != protocol::home::StoreStage::stranded || !store.was_used) continue;
+    return fail(
+        "job {} has stopped, but the local files of {} could not go home; `ferry recover` says "
+        "why, and tries again",
+        contact.name, store.first_node);
+  }
+  return {};
+}
+
 Result<int> await_end(const Contact& contact, const Contact& hosts, const Contact& holders,
                       bool has_other_launcher, bool was_launcher_here) {
   const Instant limit = Clock::now() + timeouts::stop;
@@ -91,6 +106,7 @@ Result<int> await_end(const Contact& contact, const Contact& hosts, const Contac
     if (Clock::now() > limit) return files_are_away();
     std::this_thread::sleep_for(timeouts::stop_poll_interval);
   }
+  FERRY_TRY(check_returned(contact));
   return 0;
 }
 

@@ -202,6 +202,9 @@ Result<std::vector<FdInfo>> list_descriptors(const TreeMember& member, int pidfd
 Result<std::vector<Descriptor>> inspect_descriptors(int pid, const std::vector<FdInfo>& all,
                                                     const std::vector<ExternalFdMark>& external_fds,
                                                     FileTable& files, bool frozen) {
+  // Without it, two descriptors of one open file would each get an offset of their own.
+  if (syscall(SYS_kcmp, getpid(), getpid(), KCMP_FILES, 0, 0) != 0)
+    return fail_errno("a move needs the system call kcmp; in a container, add CAP_SYS_PTRACE");
   return DescriptorInspector(all, external_fds, files, frozen).run(pid);
 }
 

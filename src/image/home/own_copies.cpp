@@ -5,6 +5,7 @@
 
 #include "base/hang_watch.h"
 #include "base/log.h"
+#include "image/files/file.h"
 #include "image/home/rewrite.h"
 #include "image/local/guarded.h"
 #include "image/local/paths.h"

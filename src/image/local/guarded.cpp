@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <deque>
+#include <ranges>
 
 #include "base/text.h"
 #include "image/files/file.h"

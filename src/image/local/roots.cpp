@@ -273,7 +273,9 @@ class RootFinder {
             (outer.path.size() == shortest && (alias || other >= path)))
           continue;
         const std::string original = joined(other, relative_to(place.path, outer.path));
-        if (place_of(original, mounts_) != place || stays(original)) continue;
+        // A private /tmp lies behind a closed directory of root's, where no walk finds it.
+        if (place_of(original, mounts_) != place || stays(original) || !may(original, F_OK))
+          continue;
         alias = {path, original};
         shortest = outer.path.size();
       }
