@@ -182,6 +182,7 @@ class EarlyRound {
     if (here && root_.has_copy(file.path, *here)) {
       wanted.here = root_.find(file.path)->present;
       wanted.is_same_file = root_.find(file.path)->is_copy_of(file.lineage);
+      if (wanted.is_same_file) root_.note_lineage(file.path, file.lineage);
     } else if (here) {
       wanted.here = file.left;
       wanted.is_same_file = file.lineage.original == identity_of(*file.left);

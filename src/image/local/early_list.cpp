@@ -49,7 +49,8 @@ Result<Lineages> Lineages::read(const StoredRoot& store) {
 }
 
 Lineage Lineages::of(const std::string& path, const FileState& now) const {
-  Lineage lineage{originals_.of(path, identity_of(now)), identity_of(now), generation_};
+  Lineage lineage{originals_.of(path, identity_of(now)), identity_of(now), generation_,
+                  now.modified};
   if (const FileState* arrived = on_arrival(now)) lineage.on_arrival = arrived->modified;
   return lineage;
 }
@@ -60,7 +61,7 @@ const FileState* Lineages::on_arrival(const FileState& now) const {
 }
 
 // Inode numbers are used again, so without a time of birth they prove nothing. A move gives every
-// file a new inode, so only the version that it has carried can be known again.
+// file a new inode, so it is known again only if the last round has seen the version that moved.
 bool EarlyCopy::is_copy_of(const Lineage& file) const {
   if (!present || file.own.type != (present->mode & S_IFMT)) return false;
   if (file.original == identity_of(*present)) return true;
@@ -69,7 +70,7 @@ bool EarlyCopy::is_copy_of(const Lineage& file) const {
   if (file.original || lineage.original) return file.original == lineage.original;
   if (file.generation == lineage.generation)
     return file.own == lineage.own && (is_directory || file.own.born != Duration());
-  return file.on_arrival && (is_directory || file.on_arrival == present->modified);
+  return file.on_arrival && (is_directory || file.on_arrival == lineage.modified);
 }
 
 std::string early_list_path(const std::string& root, MarkId id) {

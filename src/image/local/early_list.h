@@ -16,6 +16,7 @@ struct Lineage {
   Identity original;             // on the first node; none if the group has made the file
   Identity own;                  // in the store
   std::uint32_t generation = 0;  // of that store; zero if nothing is known
+  Duration modified{};
   // Its time of modification when the last move brought it. None if it was made since.
   std::optional<Duration> on_arrival;
 
