@@ -1,5 +1,7 @@
 # Early copies: a script must not save an old checkpoint
 
+[A later entry](early-rounds.md) has the rounds that have replaced the order and the room described here.
+
 ## The problem
 
 A drained first node kept its files as they were until the job ended. A script that copied the checkpoint every hour therefore saved the one from before the drain, with no error, for as long as the job ran (`home/script-saves-checkpoint`).
