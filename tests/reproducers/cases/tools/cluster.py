@@ -1,4 +1,4 @@
-"""A head and some nodes under ssh, which can be rebooted, switched off and upgraded one by one, and the jobs of one ordinary user.
+"""A head and some nodes, which can be rebooted, switched off and upgraded one by one, and an ordinary user's jobs.
 
 Each machine has its own system disk, /scratch disk, boot id, pids, network, home and installation in /opt/ferry.
 They share /usr, /etc and /run/shared. The ranks run the shell commands that `Job.rank` gives them.
@@ -100,7 +100,8 @@ def wait(process, seconds):
 def package(program, name):
     """An installation without its debugging information."""
     to = SCRATCH / "packages" / name
-    sh(f"mkdir -p {to}/bin {to}/lib; strip -g -o {to}/bin/ferry {program}; cp -R {Path(program).parent.parent}/lib/ferry {to}/lib\n"
+    sh(f"mkdir -p {to}/bin {to}/lib; strip -g -o {to}/bin/ferry {program}\n"
+       f"cp -R {Path(program).parent.parent}/lib/ferry {to}/lib\n"
        f"find {to}/lib -type f -size +200k -exec strip -g {{}} + || :; chmod -R a+rX {to}")
     return to
 
@@ -115,7 +116,8 @@ class Machine:
         self.mount()
         root, scratch = self.disks.values()
         sh(f"mkdir -p {root}/scratch {root}/opt {root}/home; rmdir {root}/lost+found {scratch}/lost+found\n"
-           f"install -d -o {UID} -g {UID} {root}/home/alice {scratch}/alice {scratch}/alice/run; cp {SCRATCH}/program {root}/opt/model; sync -f {scratch}")
+           f"install -d -o {UID} -g {UID} {root}/home/alice {scratch}/alice {scratch}/alice/run\n"
+           f"cp {SCRATCH}/program {root}/opt/model; sync -f {scratch}")
         self.install(site.first_release)
         self.boot()
 
@@ -136,7 +138,8 @@ class Machine:
         self.pid = int(Path(f"/proc/{self.holder.pid}/task/{self.holder.pid}/children").read_text())
         self.boots += 1
         self.port, inside = f"{self.name}-{self.boots}", f"nsenter --target={self.pid} --net"
-        sh(f"ip link add {self.port} master lan up type veth peer name eth0 address 02:00:00:00:00:{self.number:02} netns {self.pid}\n"
+        sh(f"ip link add {self.port} master lan up type veth "
+           f"peer name eth0 address 02:00:00:00:00:{self.number:02} netns {self.pid}\n"
            f"{inside} ip address add 10.77.0.{self.number}/24 dev eth0; {inside} ip link set eth0 up")
         self.is_on = True
         note(f"{self.name} has booted")
@@ -172,9 +175,10 @@ class Machine:
         user = [] if root else [*self.under, "setpriv", f"--reuid={UID}", f"--regid={UID}", "--groups=100"]
         variables = ["HOME=/root"] if root else ["HOME=/home/alice", "USER=alice", *self.site.variables]
         return subprocess.Popen(
-            ["nsenter", f"--target={self.pid}", "--net", "--mount", "--uts", "--ipc", "--pid", *user, "env", "-i", "-C", "/",
-             "PATH=/opt/ferry/bin:/usr/bin:/usr/sbin", *variables, *map(str, command)],
-            **{"text": True, "stdin": subprocess.DEVNULL, "stdout": file, "stderr": subprocess.STDOUT, "start_new_session": True, **more})
+            ["nsenter", f"--target={self.pid}", "--net", "--mount", "--uts", "--ipc", "--pid", *user,
+             "env", "-i", "-C", "/", "PATH=/opt/ferry/bin:/usr/bin:/usr/sbin", *variables, *map(str, command)],
+            **{"text": True, "stdin": subprocess.DEVNULL, "stdout": file, "stderr": subprocess.STDOUT,
+               "start_new_session": True, **more})
 
     def run(self, *command, root=False):
         process = self.spawn(*command, root=root)
@@ -193,7 +197,8 @@ class Machine:
 
     def files(self):
         work = self.disks["scratch"] / "alice/run"
-        return {str(path.relative_to(work)): path.read_text(errors="replace") for path in work.rglob("*") if path.is_file()}
+        paths = filter(Path.is_file, work.rglob("*"))
+        return {str(path.relative_to(work)): path.read_text(errors="replace") for path in paths}
 
     def start_agent(self):
         self.agent = self.spawn(FERRY, "agent", log=f"agent-{self.name}")
@@ -247,16 +252,19 @@ class Site:
         os.path.exists("/dev/loop-control") or verdict("skip", "needs loop devices")
         self.first_release = self.new_release = package(os.environ["FERRY"], "new")
         if upgradable:
-            os.access(os.environ.get("OLD_FERRY", ""), os.X_OK) or verdict("skip", "needs OLD_FERRY, a build of another release")
+            if not os.access(os.environ.get("OLD_FERRY", ""), os.X_OK):
+                verdict("skip", "needs OLD_FERRY, a build of another release")
             self.first_release = package(os.environ["OLD_FERRY"], "old")
         self.jobs, self.same_boot, self.variables = [], same_boot, ["FERRY_HOME=/run/shared/home"] * shared_home
         self.launch = ["--launcher", "none"] if standing else ["--launcher", "ssh", "--ssh", "/run/shared/ssh"]
         self.jobs_of_root = jobs_of_root
         self.launch += ["--same-everywhere", "/run/shared"] * jobs_of_root
         names = ["head"] + [f"n{number}" for number in range(1, nodes + 1)]
-        (SCRATCH / "hosts").write_text("127.0.0.1 localhost\n" + "".join(f"10.77.0.{i} {name}\n" for i, name in enumerate(names, 1)))
+        hosts = "".join(f"10.77.0.{number} {name}\n" for number, name in enumerate(names, 1))
+        (SCRATCH / "hosts").write_text(f"127.0.0.1 localhost\n{hosts}")
         (SCRATCH / "passwd").write_text(f"{Path('/etc/passwd').read_text()}alice:x:{UID}:{UID}::/home/alice:/bin/sh\n")
-        sh(f"chmod 755 {SCRATCH}; ip link add lan up type bridge; mkdir {SHARED}; install -d -o {UID} -m 700 {SHARED}/home\n"
+        sh(f"chmod 755 {SCRATCH}; ip link add lan up type bridge; mkdir {SHARED}\n"
+           f"install -d -o {UID} -m 700 {SHARED}/home\n"
            f"mpicc.openmpi -O2 -w -D_GNU_SOURCE -o {SCRATCH}/program {HERE}/../returns/obey.c")
         (SHARED / "ssh").write_text(SSH)
         (SHARED / "ssh").chmod(0o755)
@@ -271,7 +279,8 @@ class Site:
         if standing:
             key = os.urandom(32).hex()
             for machine in self.machines.values():
-                machine.must("sh", "-c", f"umask 077; home=${{FERRY_HOME:-~/.ferry}}; mkdir -p $home; printf {key} >$home/key; sync -f ~")
+                machine.must("sh", "-c", "umask 077; home=${FERRY_HOME:-~/.ferry}; mkdir -p $home; "
+                                         f"printf {key} >$home/key; sync -f ~")
             for node in self.nodes:
                 node.start_agent()
 
@@ -282,7 +291,8 @@ class Site:
     def log_in(self, client):
         text, streams, _, _ = socket.recv_fds(client, 1 << 17, 3)
         host, _, command = text.decode().partition(" ")
-        machine = next((each for each in self.machines.values() if host in (each.name, f"10.77.0.{each.number}") and each.is_on), None)
+        running = (each for each in self.machines.values() if each.is_on)
+        machine = next((each for each in running if host in (each.name, f"10.77.0.{each.number}")), None)
         login = machine and machine.spawn(
             "sh", "-c", command, root=self.jobs_of_root, stdin=streams[0], stdout=streams[1], stderr=streams[2])
         for stream in streams:
