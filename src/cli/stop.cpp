@@ -48,14 +48,17 @@ Contact holders_of_stores(const Contact& contact, const protocol::tree::Overview
 
 // The launcher brings files to a node that has rebooted only after the job's agents have gone.
 // One on another host shows only by its log, which it removes or settles when it has done that.
+// The log here may be a killed launcher's, so it counts only beside the holder's own.
 bool launcher_brings_files(JobId job, bool was_launcher_here) {
   using namespace agent::home;
   if (was_launcher_here && !has_launcher_here(job)) return false;
-  const auto waits = [job]() -> Result<bool> {
+  const auto waits = [job, was_launcher_here]() -> Result<bool> {
     if (image::local::is_absent(record_path(job, command_writer, store_log_extension)))
       return false;
-    return std::ranges::any_of(FERRY_TRY(read_stores(job)).owed(), [](const StoreEntry& store) {
-      return store.stage != StoreStage::settled;
+    return std::ranges::any_of(FERRY_TRY(read_stores(job)).owed(), [&](const StoreEntry& store) {
+      return store.stage != StoreStage::settled &&
+             (was_launcher_here ||
+              !image::local::is_absent(record_path(job, store.holder, store_log_extension)));
     });
   };
   return image::local::in_time(waits).value_or(false);

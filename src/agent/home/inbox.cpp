@@ -95,6 +95,7 @@ Inbox::Address with_surroundings(Inbox::Address address, const std::string& self
   address.clashes_with_running_job = [job = address.job](const auto& root, const auto& files) {
     return clashes_with_running_job(root, files, job, EqualFile::is_no_clash);
   };
+  address.spent_prefix = spent_names_prefix(self);
   address.settled_prefix = record_path(address.job, self, ".settled");
   address.find_others_settled_prefixes = [own = address.job, self] {
     std::set<std::string> prefixes;

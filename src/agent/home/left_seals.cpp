@@ -25,17 +25,6 @@ using local::MarkId;
 
 constexpr std::string_view seal_mark_prefix = "ferry-seals ";
 
-// A directory of records that has been lost and made anew gets a new id.
-std::uint64_t id_of_records() {
-  const std::string path = records_directory() + ".id";
-  std::ignore = make_private_directories(ferry_home());
-  if (mkdir(records_directory().c_str(), S_IRWXU) == 0) unlink(path.c_str());
-  std::error_code failed;
-  std::filesystem::create_symlink(fmt::format("{:x}", random_number()), path, failed);
-  return parse_number<std::uint64_t>(std::filesystem::read_symlink(path, failed).string(), 16)
-      .value_or(0);
-}
-
 // A seal is at the top of a root, which is one of these or lies above it.
 Result<std::set<std::string>> places_of_seals(const protocol::JobSpec& spec, NodeId self) {
   std::vector<std::string> directories = directories_of(spec);
@@ -98,6 +87,17 @@ std::vector<MarkId> seals_of_living_agents() {
     if (id && mark.user == geteuid()) ids.push_back(*id);
   }
   return ids;
+}
+
+// A directory of records that has been lost and made anew gets a new id.
+std::uint64_t id_of_records() {
+  const std::string path = records_directory() + ".id";
+  std::ignore = make_private_directories(ferry_home());
+  if (mkdir(records_directory().c_str(), S_IRWXU) == 0) unlink(path.c_str());
+  std::error_code failed;
+  std::filesystem::create_symlink(fmt::format("{:x}", random_number()), path, failed);
+  return parse_number<std::uint64_t>(std::filesystem::read_symlink(path, failed).string(), 16)
+      .value_or(0);
 }
 
 protocol::KnownRecords read_known_records() {

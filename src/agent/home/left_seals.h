@@ -12,6 +12,7 @@ Fd mark_seals_as_live(image::local::MarkId id);
 std::vector<image::local::MarkId> seals_of_living_agents();
 
 // For the launcher.
+std::uint64_t id_of_records();
 protocol::KnownRecords read_known_records();
 
 // Removes those whose record that directory has closed. An error if another's job has worked in

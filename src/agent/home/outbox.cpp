@@ -11,6 +11,7 @@
 #include "agent/home/traces.h"
 #include "base/log.h"
 #include "image/files/sync.h"
+#include "image/home/heirs.h"
 #include "image/local/in_time.h"
 #include "image/local/older_files.h"
 
@@ -471,8 +472,12 @@ void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Rec
   const JobId job = item.outcome.job;
   const Round& round = rounds_.front();
   image::home::Tenure tenure = tenure_of_(job);
-  if (kind != Kind::returned)
-    tenure = {.site = Site::foreign, .is_heir = round.gather.is_heir(round.self)};
+  if (kind != Kind::returned) {
+    const bool is_heir = round.gather.is_heir(round.self);
+    tenure = {.site = Site::foreign,
+              .has_own_place = tenure.has_own_place && !is_heir,
+              .is_heir = is_heir};
+  }
   if (tenure.work_directories.empty()) tenure.work_directories = round.gather.directories;
   tenure.allocation_began = round.gather.allocation_began;
   Inbox::Address address{job, first_node, tenure,
@@ -573,6 +578,12 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
   if (stays && receipt == Receipt::lasting) receipt = Receipt::at_risk;
   if (stays && kind == Kind::returned)
     worker().run([parcel = item.parcel, summary] { save_whereabouts(*parcel, *summary); });
+  if (kind == Kind::returned && !stays && !summary->has_other_in_place &&
+      summary->unproven_roots.empty()) {
+    worker().run([parcel = item.parcel, prefix = spent_names_prefix(round.self)] {
+      for (const auto& root : *parcel) image::home::note_spent_names(prefix, root);
+    });
+  }
   if (summary->needs_store) note_only_versions(*item.log, *item.parcel);
   worker().run([nameless = still_nameless(*item.parcel, receipt, *summary)] {
     prepare_to_wait(nameless, true);

@@ -45,6 +45,7 @@ Result<> act_on_receipt(StoreLog& log, const local::Store& store,
     if (stage == StoreStage::obsolete) break;
     StoreEntry entry = entry_of(root.stored, log.writer(), stage);
     entry.was_used = true;
+    entry.has_changes = root.has_changes;
     entry.outdates_nothing = !root.outdates_files && !left_with_output(root);
     log.note({entry});
     std::erase_if(roots, [&](const auto& each) { return each.directory == entry.path; });

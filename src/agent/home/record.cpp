@@ -79,6 +79,11 @@ Record record_of(const protocol::JobSpec& spec) {
           spec.parts.empty() ? "" : spec.parts.front().working_directory};
 }
 
+bool is_rerun(const protocol::JobSpec& spec, const Record& record) {
+  return record.name == spec.name &&
+         record.working_directory == spec.parts.front().working_directory;
+}
+
 std::string to_text(const Record& record) {
   Json nodes = Json::array();
   for (const protocol::NodeSpec& node : record.nodes) {

@@ -35,6 +35,7 @@ std::string record_path(JobId job, std::string writer, std::string_view extensio
 std::vector<std::string> directories_of(const protocol::JobSpec& spec);
 
 Record record_of(const protocol::JobSpec& spec);
+bool is_rerun(const protocol::JobSpec& spec, const Record& record);  // by name and directory
 std::string to_text(const Record& record);
 Result<Record> parse_record(std::string_view text);
 

@@ -11,6 +11,7 @@
 #include "base/timeouts/home.h"
 #include "image/files/file.h"
 #include "image/local/status.h"
+#include "image/wire.h"
 #include "protocol/ledger/entries.h"
 
 namespace ferry::agent::home {
@@ -107,16 +108,26 @@ Result<std::set<JobId>> find_jobs_away_from(const std::string& node) {
 }
 
 // The records go before the logs, since a part of the logs would show stores as open again.
-Result<> update_records(JobId job, const StoreEntries& learned) {
+Result<> update_records(JobId job, const StoreEntries& learned, NodeLogs node_logs) {
   StoreTable table = FERRY_TRY(read_stores(job));
   StoreEntries own = learned;
   std::erase_if(own, [&](const StoreEntry& entry) { return entry.job != job; });
   const StoreEntries news = table.merge(own);
   if (!table.open().empty()) return append_store_log(job, command_writer, news);
+  std::vector<std::string> staying;
+  if (node_logs == NodeLogs::stay) staying = FERRY_TRY(list_files(job, store_log_extension));
+  std::erase(staying, record_path(job, command_writer, store_log_extension));
+  for (const std::string& path : staying) FERRY_TRY(append_to_log(path, table.all()));
   for (const char* extension : {record_extension, ""}) {
-    for (const std::string& path : FERRY_TRY(list_files(job, extension))) unlink(path.c_str());
+    for (const std::string& path : FERRY_TRY(list_files(job, extension))) {
+      if (std::ranges::count(staying, path) == 0) unlink(path.c_str());
+    }
   }
   return {};
+}
+
+std::string spent_names_prefix(const std::string& node) {
+  return fmt::format("{}/spent/{:016x}", ferry_home(), image::digest_of(as_bytes(node)));
 }
 
 void remove_expired_logs(const std::string& writer, std::string_view extension) {

@@ -19,8 +19,13 @@ Result<StoreTable> read_stores(std::optional<JobId> job);
 // Those whose files have left the node, by its own log. They may have come back since.
 Result<std::set<JobId>> find_jobs_away_from(const std::string& node);
 
-// Adds what a command has learned. If no store of the job is open then, all its files go.
-Result<> update_records(JobId job, const StoreEntries& learned);
+// Adds what a command has learned. If no store of the job is open then, all its files go. But a
+// command on the host of the launch, if that has other records, has yet to ask for the nodes' logs.
+enum class NodeLogs : bool { go, stay };
+Result<> update_records(JobId job, const StoreEntries& learned, NodeLogs node_logs = NodeLogs::go);
+
+// Of the notes that outlast all jobs on that node; see image/home/heirs.h. This does not block.
+std::string spent_names_prefix(const std::string& node);
 
 // Removes that writer's old files of jobs that have no record here. No command does, if it runs on
 // a host with another $FERRY_HOME.

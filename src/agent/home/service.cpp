@@ -220,8 +220,10 @@ void Service::note_real_paths(JobId id, bool are_in_use) {
 
 image::home::Tenure Service::tenure_of(JobId job) const {
   if (!knows(job)) return {Site::regained};
-  if (!jobs_.at(job).from_launch) return {Site::regained, {}, jobs_.at(job).directories};
-  return {Site::kept, jobs_.at(job).ranks_left, jobs_.at(job).directories};
+  const KnownJob& known = jobs_.at(job);
+  const bool has_own_place = std::ranges::count(known.first_nodes, known.self) > 0;
+  if (!known.from_launch) return {Site::regained, {}, known.directories, has_own_place};
+  return {Site::kept, known.ranks_left, known.directories, has_own_place};
 }
 
 void Service::note_risk(JobId id, bool is_at_risk) {

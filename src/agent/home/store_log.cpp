@@ -80,7 +80,8 @@ std::string line_of(const StoreEntry& entry) {
                   {"outdated_file", path_to_json(entry.outdated_file)},
                   {"outdated_change_ns", entry.outdated_change.count()},
                   {"left", entry.left.root.empty() ? Json() : left_to_json(entry.left)},
-                  {"held_nothing", entry.held_nothing}});
+                  {"held_nothing", entry.held_nothing},
+                  {"has_changes", entry.has_changes}});
 }
 
 // Nothing for a line that a loss of power or a full disk has cut short.
@@ -106,7 +107,8 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
       .outdated_file = path_from_json(json.value("outdated_file", nlohmann::json(""))),
       .outdated_change = Duration(json.value("outdated_change_ns", Duration::rep())),
       .left = left_from_json(json.value("left", nlohmann::json())),
-      .held_nothing = json.value("held_nothing", false)};
+      .held_nothing = json.value("held_nothing", false),
+      .has_changes = json.value("has_changes", false)};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }

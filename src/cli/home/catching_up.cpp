@@ -18,8 +18,7 @@ namespace {
 using protocol::home::StoreEntry;
 
 bool has_left_first_node_behind(const agent::home::Record& record, const protocol::JobSpec& spec) {
-  if (record.name == spec.name && record.working_directory == spec.parts.front().working_directory)
-    return false;
+  if (agent::home::is_rerun(spec, record)) return false;
   std::set<std::string> first_nodes;
   for (const NodeId node : spec.first_nodes) first_nodes.insert(spec.nodes[node].name);
   const auto stores = agent::home::read_stores(record.job);

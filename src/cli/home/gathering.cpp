@@ -82,8 +82,11 @@ void Gathering::ask_holders_in_turn() {
 }
 
 bool Gathering::awaits_own_files(const std::string& holder) const {
+  const std::vector<protocol::NodeSpec>& nodes = setting_.spec.nodes;
   return std::ranges::any_of(stores_.owed(), [&](const StoreEntry& store) {
-    return store.first_node == holder && store.holder != holder && store.was_used &&
+    const auto home = protocol::find_node_or_successor(nodes, store.first_node);
+    const bool is_own = store.first_node == holder || (home && nodes[*home].name == holder);
+    return is_own && store.holder != holder && store.was_used &&
            store.stage != StoreStage::arriving && !setting_.question.is_gone(store.holder) &&
            !setting_.question.is_gone(holder) && !setting_.outside.contains(holder);
   });

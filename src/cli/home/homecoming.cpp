@@ -1,6 +1,7 @@
 #include "cli/home/homecoming.h"
 
 #include "agent/home/launch_note.h"
+#include "agent/home/left_seals.h"
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/timeouts/home.h"
@@ -124,9 +125,12 @@ int Homecoming::finish(int job_status) {
   note_refilled_nodes(spec_, stores.all());
   for (const std::string& line : verdict.lines) say("{}", line);
   const Result<> updated = on_record.and_then([&](const StoreTable&) {
-    return in_time([record = agent::home::record_of(spec_), all = stores.all()]() -> Result<> {
+    return in_time([record = agent::home::record_of(spec_), all = stores.all(),
+                    id = spec_.records.id]() -> Result<> {
+      using enum agent::home::NodeLogs;
       FERRY_TRY(note_outdated_machines(record, all));
-      return agent::home::update_records(record.job, all);
+      const bool has_home_of_launch = id == 0 || id == agent::home::id_of_records();
+      return agent::home::update_records(record.job, all, has_home_of_launch ? go : stay);
     });
   });
   if (!updated) log_warning("files: the job's record stays: {}", updated.error().message);

@@ -146,11 +146,13 @@ Result<> refuse_replaced(const std::string& successor, const Record& record,
       store.first_node, successor, record.name, agent::format_job_id(record.job));
 }
 
-Result<> check_against(const JobOnRecord& job, const FirstHosts& first) {
+// A rerun may be meant to go on from files that the job has only added.
+Result<> check_against(const JobOnRecord& job, const FirstHosts& first, bool is_rerun) {
   const StoreEntries owed = job.stores.owed();
   for (const NodeId node : nodes_among(first, job.record)) {
     for (const StoreEntry& store : owed) {
-      if (outdates_first_node(store) && waits_for(store, job.record, node))
+      if ((outdates_first_node(store) || (is_rerun && store.has_changes)) &&
+          waits_for(store, job.record, node))
         return refuse(job.record.nodes[node].name, job.record, store);
     }
   }
@@ -302,7 +304,7 @@ Result<> complete_record(JobOnRecord& job, const FirstHosts& first) {
     return job.record.nodes[node].former.empty() ? std::ranges::count(*job.unheard, node) == 0
                                                  : job.unheard->empty();
   };
-  if (check_against(job, first)) std::erase_if(nodes, is_heard);
+  if (check_against(job, first, true)) std::erase_if(nodes, is_heard);
   if (nodes.empty() || FERRY_TRY(ask_for_receipts(job, nodes))) return {};
   const JobState state = state_of_job(job.record.job, job.stores);
   if (state == JobState::running || is_suspended(job.record.job, job.record.nodes[nodes[0]].name))
@@ -480,7 +482,7 @@ Result<> check_up_to_date(const protocol::JobSpec& spec) {
             complete_record(job, first).and_then([&] { return read_seals(job, first); });
         !asked)
       say("job {} may have left outdated files: {}", job.record.name, asked.error().message);
-    Result<> checked = check_against(job, first);
+    Result<> checked = check_against(job, first, agent::home::is_rerun(spec, job.record));
     if (checked) checked = check_gone_nodes(job, spec.agents);
     const JobState state = checked ? JobState::running : state_of(job);
     if (state == JobState::in_doubt) return fail("{}", describe_doubt(job.record));

@@ -325,9 +325,11 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                               record.started,
                               fmt::format("ferry-{:08x}", address.job >> 32),
                               history,
-                              own_output};
+                              is_successor ? FileStates() : own_output};
   circumstances.is_successor = is_successor;
+  circumstances.has_own_place = address.tenure.has_own_place && address.keeps_store;
   describe_root(record, address.tenure, circumstances);
+  find_leftovers(address, record.root, circumstances);
   // A machine that has replaced the first node has files of its own.
   if (address.first_node != record.home_node) circumstances.site = Site::foreign;
   const bool is_first_node = circumstances.site != Site::foreign;
@@ -366,8 +368,10 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   if (shares_settled)
     note_settled(address.find_others_settled_prefixes, record, plan.history.named);
   history = std::move(plan.history);
-  if (!is_first_node) return plan;
+  if (address.tenure.site == Site::foreign) return plan;
   own_output = history.written;
+  // To another group, all of a successor's new files look like another job's outdated copies.
+  if (is_successor) own_output.insert(history.named.begin(), history.named.end());
   for (const auto& file : history.restored) {
     if (file.second.modified >= record.started) own_output.insert(file);
   }

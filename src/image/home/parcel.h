@@ -47,6 +47,7 @@ class Recipient {
     std::string settled_prefix;  // this job's
     std::function<std::vector<std::string>()> find_others_settled_prefixes;
     std::function<bool(const std::string& root, const FileStates&)> clashes_with_running_job;
+    std::string spent_prefix;  // see heirs.h
     bool keeps_store = false;  // for a silent first node, after take() has given the names here
   };
   using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable

@@ -33,7 +33,8 @@ bool is_strangers(const Planning& planning, const FileState& here, const FileSta
 // Whether it is older even than the one that left, so that it must give way but may be worth a
 // look.
 bool is_stale(const Planning& planning, const Slot& slot, const FileState& own);
-// Whether it lay on an heir before the job, so that the next job would take it for the group's.
+// Whether it lay on an heir before the job, or is of the heir's former place, so that the next job
+// would take it for the group's.
 bool is_heirs_input(const Planning& planning, const Slot& slot, const FileState& own);
 
 // Brings the other names of each file that is brought, which would otherwise be files of their own.

@@ -42,7 +42,8 @@ struct Tenure {
   Site site = Site::kept;
   Duration ranks_left{};  // when the last rank stopped working on the real paths; a Unix time
   std::vector<std::string> work_directories;  // that the job has declared, or begins in
-  bool is_heir = false;  // a foreign node on which later jobs begin in the first node's place
+  bool has_own_place = false;  // later jobs begin other ranks on it, beside its own files
+  bool is_heir = false;        // a foreign node on which later jobs begin in the first node's place
   Duration allocation_began{};               // for an heir under Slurm; a Unix time, or else zero
   std::map<std::string, local::Seal> seals;  // by root
 };
@@ -83,6 +84,9 @@ struct Circumstances {
   std::map<std::string, std::string> own_directories;
   FileStates restored_by_others;  // what other jobs have brought back as it had left
   local::Seal seal;               // the root's, if it has one
+  bool has_own_place = false;     // see Tenure
+  Duration former_place_ended{};  // a successor got the files of another place until then
+  FileStates spent_names;         // see heirs.h
 };
 
 constexpr std::uint32_t set_id_bits = S_ISUID | S_ISGID;

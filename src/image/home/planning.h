@@ -73,7 +73,7 @@ Result<> plan_removals(Planning& planning);
 // merge.cpp: the contents and properties of each of the group's names.
 Result<> plan_merge(Planning& planning);
 
-// heirs.cpp: what the allocation has staged in the job's directories, and the group lacks.
+// heirs.cpp: what the group lacks in the job's directories, and was staged or another place's.
 Result<> set_extra_input_aside(Planning& planning);
 bool is_from_allocation(const Planning& planning, const FileState& file);  // and older than the job
 

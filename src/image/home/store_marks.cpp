@@ -28,6 +28,11 @@ bool has_mark(const local::StoredRoot& root, StoreMark mark) {
   return access(path_of(root, mark).c_str(), F_OK) == 0;
 }
 
+std::optional<Duration> time_of_mark(const local::StoredRoot& root, StoreMark mark) {
+  const auto status = local::status_at(AT_FDCWD, path_of(root, mark));
+  return status ? std::optional(status->times.modified) : std::nullopt;
+}
+
 Result<> write_inventory(const local::StoredRoot& root, const local::FileStates& files) {
   const std::string path = root.file("inventory");
   if (access(path.c_str(), F_OK) == 0) return {};

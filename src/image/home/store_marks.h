@@ -12,6 +12,7 @@ enum class StoreMark : std::uint8_t {
 
 Result<> set_mark(const local::StoredRoot& root, StoreMark mark);
 bool has_mark(const local::StoredRoot& root, StoreMark mark);
+std::optional<Duration> time_of_mark(const local::StoredRoot& root, StoreMark mark);
 
 // What the copy held when its ranks had ended. Whatever is missing later, the job has not removed.
 Result<> write_inventory(const local::StoredRoot& root, const local::FileStates& files);  // once

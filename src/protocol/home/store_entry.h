@@ -70,6 +70,7 @@ struct StoreEntry {
   Duration outdated_change{};  // its last on the first node; a Unix time
   LeftFiles left;
   bool held_nothing = false;  // its group has ended, and its root has never had a name
+  bool has_changes = false;   // its group has ended, and has changed or added something
 
   bool is_whole_copy() const { return path.empty(); }
   std::string tree() const { return path + "/tree"; }

@@ -26,6 +26,7 @@ StoreEntry joined(StoreEntry known, const StoreEntry& news) {
   known.was_used |= news.was_used;
   known.arrived_used |= news.arrived_used;
   known.outdates_nothing |= news.outdates_nothing;
+  known.has_changes |= news.has_changes;
   known.held_nothing |= news.held_nothing;
   known.has_only_version |= news.has_only_version;
   std::vector<RankEpoch> ranks;

@@ -394,6 +394,53 @@ TEST_F(Home, AnHeirsEarlierFilesGiveWayUnderTheGroupsNames) {
                                   {"same", "9"}}));
 }
 
+TEST_F(Home, ANodeWithItsOwnPlaceGivesUpOnlyCommonInput) {
+  leave_after("for f in restart common; do printf first >$f; done");
+  run_in(home_, "printf own >restart; printf own >new; sleep 0.02");
+  given_.site = Site::foreign;
+  given_.has_own_place = true;
+  given_.job_started = unix_time();
+  run_in(copy_, "for f in restart common new; do printf guest >$f; done");
+  bring_back();
+  EXPECT_EQ(tree_of(home_), (Tree{{"restart", "own"},
+                                  {"restart.job", "guest"},
+                                  {"new", "own"},
+                                  {"new.job", "guest"},
+                                  {"common", "guest"},
+                                  {"common.before-job", "first"}}));
+}
+
+TEST_F(Home, ASuccessorSetsTheFilesOfItsFormerPlaceAside) {
+  leave_after("printf first >restart");
+  given_.site = Site::foreign;
+  given_.is_successor = given_.is_heir = true;
+  given_.work_directories = {"."};
+  given_.job_started = unix_time();
+  run_in(home_, "sleep 0.02; printf former >restart; printf former >done");
+  given_.former_place_ended = unix_time();
+  run_in(home_, "sleep 0.02; printf later >notes");
+  run_in(copy_, "printf new >restart");
+  bring_back();
+  EXPECT_EQ(tree_of(home_), (Tree{{"restart", "new"},
+                                  {"restart.before-job", "former"},
+                                  {"done.before-job", "former"},
+                                  {"notes", "later"}}));
+}
+
+TEST_F(Home, AnHeirLosesOnlySpentNamesThatAreUnchanged) {
+  leave_after("printf first >restart");
+  run_in(home_, "mkdir d; for f in d/spent spent changed own; do printf 1 >$f; done");
+  given_.spent_names = states_of(home_);
+  given_.spent_names.erase("own");
+  run_in(home_, "sleep 0.02; printf 2 >changed; sleep 0.02");
+  given_.site = Site::foreign;
+  given_.is_heir = true;
+  given_.work_directories = {"."};
+  given_.job_started = unix_time();
+  bring_back();
+  EXPECT_EQ(tree_of(home_), (Tree{{"restart", "first"}, {"changed", "2"}, {"own", "1"}}));
+}
+
 TEST_F(Home, PartedCopiesLeaveEachFilesLatestVersionInPlace) {
   for (const bool is_reversed : {false, true}) {
     run_in(top_, "rm -rf home; mkdir home");
