@@ -411,34 +411,34 @@ TEST_F(Home, ANodeWithItsOwnPlaceGivesUpOnlyCommonInput) {
 }
 
 TEST_F(Home, ASuccessorSetsTheFilesOfItsFormerPlaceAside) {
-  leave_after("printf first >restart");
+  leave_after("mkdir run; printf first >run/restart");
   given_.site = Site::foreign;
   given_.is_successor = given_.is_heir = true;
-  given_.work_directories = {"."};
+  given_.work_directories = {"run"};
   given_.job_started = unix_time();
-  run_in(home_, "sleep 0.02; printf former >restart; printf former >done");
+  run_in(home_ / "run", "sleep 0.02; printf former >restart; printf former >done");
   given_.former_place_ended = unix_time();
-  run_in(home_, "sleep 0.02; printf later >notes");
-  run_in(copy_, "printf new >restart");
+  run_in(home_ / "run", "sleep 0.02; printf later >notes");
+  run_in(copy_ / "run", "printf new >restart");
   bring_back();
-  EXPECT_EQ(tree_of(home_), (Tree{{"restart", "new"},
-                                  {"restart.before-job", "former"},
-                                  {"done.before-job", "former"},
-                                  {"notes", "later"}}));
+  EXPECT_EQ(tree_of(home_ / "run"), (Tree{{"restart", "new"},
+                                          {"restart.before-job", "former"},
+                                          {"done.before-job", "former"},
+                                          {"notes", "later"}}));
 }
 
 TEST_F(Home, AnHeirLosesOnlySpentNamesThatAreUnchanged) {
-  leave_after("printf first >restart");
-  run_in(home_, "mkdir d; for f in d/spent spent changed own; do printf 1 >$f; done");
+  leave_after("mkdir run; printf first >run/restart");
+  run_in(home_ / "run", "mkdir d; for f in d/spent spent changed own; do printf 1 >$f; done");
   given_.spent_names = states_of(home_);
-  given_.spent_names.erase("own");
-  run_in(home_, "sleep 0.02; printf 2 >changed; sleep 0.02");
+  given_.spent_names.erase("run/own");
+  run_in(home_ / "run", "sleep 0.02; printf 2 >changed; sleep 0.02");
   given_.site = Site::foreign;
   given_.is_heir = true;
-  given_.work_directories = {"."};
+  given_.work_directories = {"run"};
   given_.job_started = unix_time();
   bring_back();
-  EXPECT_EQ(tree_of(home_), (Tree{{"restart", "first"}, {"changed", "2"}, {"own", "1"}}));
+  EXPECT_EQ(tree_of(home_ / "run"), (Tree{{"restart", "first"}, {"changed", "2"}, {"own", "1"}}));
 }
 
 TEST_F(Home, PartedCopiesLeaveEachFilesLatestVersionInPlace) {
