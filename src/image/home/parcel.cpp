@@ -235,6 +235,16 @@ void describe_early_copies(const EarlyBase& early, const Versions& versions,
   circumstances.linked_inodes = linked_inodes_of(versions.before);
 }
 
+// To another group, all of a successor's new files look like another job's outdated copies.
+FileStates output_in(const History& history, const local::Record& record, bool is_successor) {
+  FileStates output = history.written;
+  if (is_successor) output.insert(history.named.begin(), history.named.end());
+  for (const auto& file : history.restored) {
+    if (file.second.modified >= record.started) output.insert(file);
+  }
+  return output;
+}
+
 }  // namespace
 
 Result<Parcel> survey(const std::vector<local::StoredRoot>& roots, local::Decoys decoys) {
@@ -369,12 +379,7 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
     note_settled(address.find_others_settled_prefixes, record, plan.history.named);
   history = std::move(plan.history);
   if (address.tenure.site == Site::foreign) return plan;
-  own_output = history.written;
-  // To another group, all of a successor's new files look like another job's outdated copies.
-  if (is_successor) own_output.insert(history.named.begin(), history.named.end());
-  for (const auto& file : history.restored) {
-    if (file.second.modified >= record.started) own_output.insert(file);
-  }
+  own_output = output_in(history, record, is_successor);
   if (!own_output.empty() && !address.output_prefix.empty() && address.holds_others_files()) {
     own_output.merge(load_history(output_path).written);
     save_history(output_path, {.written = own_output});

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "image/local/guarded.h"
+#include "image/local/status.h"
 
 namespace ferry::image::home {
 namespace {
