@@ -37,4 +37,4 @@ The filter now leaves such a caller to the kernel, and the library takes no answ
 **Found by.** An independent tester (a model).
 
 **Measured cost.** On a quiet machine with 32 cores, as an ordinary user, 14f9e0fc and 57340b68 in turn, each figure the median of five jobs. `find` over 77,432 files of root's took 939, 953 and 986 ms before, and 1,599, 1,685 and 1,598 ms after; without ferry it takes 260.
-A job of `true` took 76 and 71 ms, and one that imports NumPy and mpi4py 239 and 231. All these jobs together took 13.5 CPU seconds before and 34.6 after, which the longer `find` does not explain. That is not traced.
+A job of `true` took 76 and 71 ms, and one that imports NumPy and mpi4py 239 and 231. All these jobs together took 13.5 CPU seconds before and 34.6 after, which is [the `find` and the service that answers it](../cpu-time-of-jobs.md).
