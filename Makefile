@@ -125,7 +125,7 @@ test: everything
 	@echo "make test took $$(($$(date +%s) - $(began))) s"
 
 # The system tests and the reproducers, as many at once as the CPUs bear.
-pytest_of_jobs = FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest -c tests/system/pytest.ini --rootdir tests
+pytest_of_jobs = FERRY_BUILD=$(BUILD) scripts/at-open-path $(PYTHON) -m pytest -c tests/system/pytest.ini --rootdir tests
 side_by_side = $(pytest_of_jobs) --side-by-side
 .PHONY: jobs open-bugs shake
 jobs: everything
@@ -195,11 +195,11 @@ applications: everything
 
 # DIFFERENTIAL takes options: make differential DIFFERENTIAL="--seed 10000 --programs 500"
 differential: everything
-	FERRY_BUILD=$(BUILD) tests/differential/run $(DIFFERENTIAL)
+	FERRY_BUILD=$(BUILD) scripts/at-open-path tests/differential/run $(DIFFERENTIAL)
 
 differential-short: everything
-	FERRY_BUILD=$(BUILD) tests/differential/run --programs 50 --parallel 6 --shrink 0
-	FERRY_BUILD=$(BUILD) tests/differential/run --programs 6 --parallel 6 --shrink 0 --method replay
+	FERRY_BUILD=$(BUILD) scripts/at-open-path tests/differential/run --programs 50 --parallel 6 --shrink 0
+	FERRY_BUILD=$(BUILD) scripts/at-open-path tests/differential/run --programs 6 --parallel 6 --shrink 0 --method replay
 
 # Each job has two programs. GENERATED_FILES takes options: GENERATED_FILES="--first-file-seed 5000"
 .PHONY: generated-files
@@ -250,10 +250,10 @@ site: everything
 # PROMISES takes scenarios and options: make promises PROMISES="--minutes 30 twins disks"
 .PHONY: promises promises-short
 promises: everything
-	FERRY_BUILD=$(BUILD) tests/promises/run $(PROMISES)
+	FERRY_BUILD=$(BUILD) scripts/at-open-path tests/promises/run $(PROMISES)
 
 promises-short: everything
-	FERRY_BUILD=$(BUILD) tests/promises/run --short
+	FERRY_BUILD=$(BUILD) scripts/at-open-path tests/promises/run --short
 
 asan: everything
 	@scripts/run-sanitized $(BUILD) asan address,undefined,fuzzer-no-link

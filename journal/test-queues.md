@@ -28,7 +28,7 @@ On 32 cores, one run each. 1,212 of the 3,801 tests only wait: they have 16,300 
 | Two queues with measured times, in a fresh clone with empty caches, on a quiet machine | 647 s | 15 minutes 26 s |
 
 With early copies, borrowing, the owners of files and the archive, a run beside other work took 1,015 s for `jobs`, and 23 minutes in all with empty caches for the sanitizers. The 3,811 older tests took 15,900 CPU seconds in place of 11,300, and 222 new ones 860.
-The cause of that rise is not traced. The candidates are the agent's digests of libraries at each launch, and the owner service.
+That rise [was not ferry's](cpu-time-of-jobs.md), for the most part.
 
 In the run of the table, the build takes 90 s. The limit is now the three computing lanes, whose 131 CPU-minutes share 8 CPUs until `jobs` ends: ASan's lane took 834 s, lint 738 and TSan's 666. **The goal of 15 minutes from nothing is missed by half a minute.**
 
@@ -42,6 +42,31 @@ In one run of that, `jobs` took 1,069 s and 315 CPU-minutes, the load was 36 to 
 The list now has that run's times, and the limit is 0.3.
 This gives up the goal of 15 minutes, which 510 CPU-minutes on 32 cores could not meet in any order.
 
+## Admission by the idle CPUs
+
+Fixed limits had two faults. They rest on the means of an earlier run, so they missed bursts, and the second lane with its `ctest -j` and QEMU was not counted at all.
+And a limit that is safe in a burst wastes the machine at other times: 17,000 CPU seconds at a load of 9.6 take half an hour.
+
+| Option | Verdict |
+|---|---|
+| `/proc/pressure/cpu` | It covers the whole machine, so a run on a few CPUs would wait for strangers on the others. Its shortest mean is over 10 s |
+| **The idle time of the run's own CPUs, over the last half second** | Chosen. It counts every lane, and a CPU that waits for the disk counts as busy |
+| A control group of equal weight for each test | Not tried. A spinning rank would then yield only to its own test, and the tests with most ranks would get least for each |
+
+Each queue now has a least and a most room: 0.5 and 1.0 places for each CPU, and loads of 0.2 and 0.45. It grows beyond the least only while 35% of the CPUs are idle. The least room keeps a run going beside other work.
+The cases that need ten idle CPUs run after all others, three at once on 32 CPUs. The second lane has ended by then.
+
+## A file system for each test
+
+A drain syncs every mount of its node. With one `/tmp` it therefore wrote out the files of all other tests, which would mostly have been removed before they reached the disk.
+Each test now gets a fresh ext4 in a sparse file, which takes 26 ms and 272 KB. With direct I/O the image leaves nothing unwritten on the machine's disk. Writing and syncing 300 MB took 0.16 to 0.88 s there, against 0.17 s without.
+A tmpfs would be simpler, but ferry counts its files as memory, so the tests would take other paths than users do.
+
+## A checkout that tests hide
+
+Cases mount their nodes' disks over `/var/tmp`, `/opt`, `/home` and more, which hid ferry itself if the checkout was there. To bind it back inside each such mount would change what those cases test.
+The whole checkout is instead bound at another path while the tests run. The programs find their files relative to themselves, so this needs no second build.
+
 ## What went wrong
 
 - **Equal pids collide.** The first version gave each test its own pids, mounts and IPC, and the host's `/dev/shm`. Some 20 reference runs under plain `mpirun` then died of SIGSEGV or hung. Every `mpirun` had pid 4 or so, and so the same job id and the same names for its segments. Each test now has its own `/dev/shm`.
@@ -50,5 +75,5 @@ This gives up the goal of 15 minutes, which 510 CPU-minutes on 32 cores could no
 
 ## What is left
 
-- Tests share `/tmp`, the loopback network and the disk. A network of its own would keep a test from downloading the other MPIs.
+- Tests share the loopback network and the disk below their file systems. A network of its own would keep a test from downloading the other MPIs.
 - The system tests run ferry as an ordinary user unless they are marked. So do the 334 reproducers that need root for nothing but their namespaces; none of them failed for that. The other 1,200 mount disks, start Slurm or change users in the shell that also starts ferry, and most of those run it as root.

@@ -1,6 +1,7 @@
 """Runs each case in cases/, and holds its verdict against the list in open-bugs."""
 
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -30,12 +31,17 @@ def read_open_bugs():
 OPEN_BUGS = read_open_bugs()
 
 
+def text_of(case):
+    return (HERE / f"cases/{case}.sh").read_text()
+
+
 def marked(case):
-    if case not in OPEN_BUGS:
-        return case
-    return pytest.param(case, marks=pytest.mark.xfail(
-        reason="an open bug", raises=SetUpFailed if "set-up" in OPEN_BUGS[case] else BugShown,
-        strict="race" not in OPEN_BUGS[case]))
+    marks = [pytest.mark.idle_cpus(int(count)) for count in re.findall(r"^# CPUS: (\d+)$", text_of(case), re.M)]
+    if case in OPEN_BUGS:
+        marks.append(pytest.mark.xfail(
+            reason="an open bug", raises=SetUpFailed if "set-up" in OPEN_BUGS[case] else BugShown,
+            strict="race" not in OPEN_BUGS[case]))
+    return pytest.param(case, marks=marks)
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -53,7 +59,7 @@ def test_case(case):
     if os.geteuid() != 0:
         pytest.skip("a case's namespaces need root")
     for name in FROM_CONDA:
-        if name in (HERE / f"cases/{case}.sh").read_text():
+        if name in text_of(case):
             OtherMpi(None, name)
     place = logs_of_failure(case)
     settings = {"FERRY": str(BUILD / "bin/ferry"), "FERRY_BUILD": str(BUILD), "VERBOSE": "1", "KEEP": str(place)}

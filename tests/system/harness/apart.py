@@ -1,6 +1,7 @@
 """Runs one test in a child process, and as root in pid, mount and IPC namespaces of its own.
 
-The test then sees no other test's processes, mounts or semaphores, and leaves none behind.
+The test then sees no other test's processes, mounts or semaphores, and leaves none behind. Its temporary
+directory is a file system of its own, so that its drains wait for no other test's files.
 """
 
 import ctypes
@@ -12,6 +13,8 @@ import traceback
 
 import pytest
 from _pytest.runner import runtestprotocol
+
+from .own_file_system import mount_own_file_system
 
 NEW_MOUNTS, NEW_IPC, NEW_PIDS = 0x20000, 0x8000000, 0x20000000
 RECURSIVE, PRIVATE = 0x4000, 0x40000
@@ -60,6 +63,8 @@ class TestApart:
 
     def _run(self):
         self._prepare()
+        if os.geteuid() == 0:
+            mount_own_file_system(keep=self.item.config._tmp_path_factory.getbasetemp())
         capture = self.item.config.pluginmanager.getplugin("capturemanager")
         capture._global_capturing = None  # its files are shared with the tests beside this one
         capture.start_global_capturing()

@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import traceback
 from pathlib import Path
 
 from .paths import FERRY
@@ -176,11 +177,14 @@ class Ferry:
         self.wait_all_gone()
         assert not [*self.temporary.iterdir(), *self.home.glob("jobs/*")]
 
-    def close(self, check):
+    def close(self, check, on_failure=lambda verdict: None):
         try:
             self._owned.close()
             if check:
                 self.wait_all_gone()
+        except Exception:
+            on_failure(traceback.format_exc())
+            raise
         finally:
             send_signal(self.processes(), signal.SIGKILL)
             shutil.rmtree(self.root, ignore_errors=True)

@@ -17,12 +17,18 @@ def pytest_runtest_makereport(item):
 def use_and_close(request, instance, *others):
     """The body of a `ferry` fixture. After a failure it prints the transcripts of all, and keeps the logs."""
     yield instance
-    failed = FAILED in request.node.stash
-    if failed:
+
+    def keep_logs(verdict):
         print(*(each.transcript() for each in (instance, *others)), sep="\n")
         instance.keep_logs(place := logs_of_failure(request.node.name))
-        (place / "verdict").write_text(request.node.stash[FAILED])
-    instance.close(check=not failed)
+        (place / "verdict").write_text(verdict)
+
+    failed = FAILED in request.node.stash
+    if failed:
+        keep_logs(request.node.stash[FAILED])
+        instance.close(check=False)
+    else:
+        instance.close(check=True, on_failure=keep_logs)
 
 
 @pytest.fixture

@@ -11,13 +11,16 @@ from dataclasses import dataclass, field
 import pytest
 
 from .apart import TestApart
+from .idle_cpus import IdleCpus
 from .paths import BUILD, SOURCE
 
 # A test that keeps less than this much of a CPU busy mostly waits for a timeout.
 WAITING_LOAD_MAX = 0.25
-# These are for each CPU. The loads are means, and so leave room for bursts.
-WAITING_PLACES = 0.75
-BUSY_LOAD = 0.3
+# A queue's least and most room, for each CPU. The loads are means, and so leave room for bursts.
+WAITING_PLACES = 0.5, 1.0
+BUSY_LOAD = 0.2, 0.45
+# A queue grows beyond its least room only while this share of the CPUs is idle, whoever uses the rest.
+IDLE_SHARE_MIN = 0.35
 # A test needs most CPU as it begins, so no two begin together.
 SECONDS_BETWEEN_STARTS = 0.05
 
@@ -39,12 +42,14 @@ COST_OF_NEW_TEST = Cost(20, 14)
 class Queue:
     """Admits its tests in order, while their weights fit into its room."""
 
-    room: float
+    room_min: float
+    room_max: float
     pending: list = field(default_factory=list)  # of (item, weight), the next one last
     running: dict = field(default_factory=dict)  # weights by pid
 
-    def can_start(self):
-        return bool(self.pending) and (not self.running or sum(self.running.values()) < self.room)
+    def can_start(self, idle_share):
+        room = self.room_max if idle_share >= IDLE_SHARE_MIN else self.room_min
+        return bool(self.pending) and (not self.running or sum(self.running.values()) < room)
 
     def start(self):
         item, weight = self.pending.pop()
@@ -68,25 +73,32 @@ def write_costs(costs):
         f"{cost.seconds:.1f} {cost.cpu_seconds:.1f} {name}\n" for name, cost in sorted(costs.items())))
 
 
-def fill_queues(items):
-    cpus, known = len(os.sched_getaffinity(0)), read_costs()
-    waiting, busy = Queue(WAITING_PLACES * cpus), Queue(BUSY_LOAD * cpus)
+def plan_rounds(items, known, cpus):
+    """The queues of a round run side by side. Tests that need idle CPUs have the second round to themselves."""
+    waiting, busy = (Queue(least * cpus, most * cpus) for least, most in (WAITING_PLACES, BUSY_LOAD))
+    large = Queue(0, 0)
     costs = {item: known.get(name_of(item), COST_OF_NEW_TEST) for item in items}
     for item, cost in sorted(costs.items(), key=lambda entry: entry[1].seconds):
-        if cost.load < WAITING_LOAD_MAX:
+        if mark := item.get_closest_marker("idle_cpus"):
+            large.pending.append((item, mark.args[0]))
+        elif cost.load < WAITING_LOAD_MAX:
             waiting.pending.append((item, 1))
         else:
             busy.pending.append((item, cost.load))
-    return waiting, busy
+    # The last to be admitted must fit too.
+    large.room_min = large.room_max = cpus + 1 - max((weight for _, weight in large.pending), default=0)
+    return [waiting, busy], [large]
 
 
 def run_queues(queues):
     """Returns what each test has cost."""
-    running, costs = {}, {}
+    running, costs, idle_cpus = {}, {}, IdleCpus()
     while running or any(queue.pending for queue in queues):
-        for queue in filter(Queue.can_start, queues):
-            test = queue.start()
-            running[test.pid] = test, queue, time.monotonic()
+        idle_share = idle_cpus.measure_share()
+        for queue in queues:
+            if queue.can_start(idle_share):
+                test = queue.start()
+                running[test.pid] = test, queue, time.monotonic()
         time.sleep(SECONDS_BETWEEN_STARTS)
         while running and (ended := os.wait4(-1, os.WNOHANG))[0]:
             pid, _, usage = ended
@@ -102,12 +114,19 @@ def pytest_addoption(parser, pluginmanager):
     parser.addoption("--side-by-side", action="store_true", help="run as many tests at once as the CPUs bear")
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "idle_cpus(count): with --side-by-side, it runs when so many CPUs are free")
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtestloop(session):
     if not session.config.getoption("side_by_side") or session.testsfailed or session.config.option.collectonly:
         return None
     session.config._tmp_path_factory.getbasetemp()  # or each test would make one, and remove its neighbours'
-    write_costs(run_queues(fill_queues(session.items)))
+    costs = {}
+    for queues in plan_rounds(session.items, read_costs(), len(os.sched_getaffinity(0))):
+        costs |= run_queues(queues)
+    write_costs(costs)
     return True
 
 
