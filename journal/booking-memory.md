@@ -55,7 +55,7 @@ A refusal for a peak also held before a deadline, where it lost the job for cert
 
 ## What is left
 
-- The kernel counts nothing for the children of a parent with `SA_NOCLDWAIT`, or of one that ignored SIGCHLD only for a while. It forgets a mark at `exec`. Huge pages of other sizes than 2 MiB count as small ones.
+- The kernel counts nothing for the children of a parent with `SA_NOCLDWAIT`, or of one that ignored SIGCHLD only for a while. It forgets a mark at `exec`. Huge pages of less than 2 MiB count as small ones, unless [the kernel always uses them](bugs/peak-on-small-huge-pages.md).
 - The faults of a rank's orphans count as small pages. They pass to the keeper, which already has some 260 to 590 from ferry's own helpers. The first version counted those as huge, and refused a rank without any child on a node that had room.
 - After a replay that failed, a new and brief peak is missed if the log had raised the mark above it.
 - A claim leaves out the huge pages of ended children.

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "image/memory/ranges.h"
 #include "image/proc.h"
+#include "image/trace/stub.h"
 
 namespace ferry::agent {
 namespace {
@@ -115,6 +116,19 @@ std::int64_t huge_pages_freed() {
   const std::uint64_t made = read_number("/proc/vmstat", "thp_fault_alloc").value_or(0) +
                              read_number("/proc/vmstat", "thp_collapse_alloc").value_or(0);
   return static_cast<std::int64_t>(made - in_use);
+}
+
+std::uint64_t read_fault_bytes(const std::string& root) {
+  const std::string top = root + "/sys/kernel/mm/transparent_hugepage";
+  const auto is_set = [](const std::string& directory, std::string_view choice) {
+    return read_file(directory + "/enabled").value_or("").find(choice) != std::string::npos;
+  };
+  std::uint64_t bytes = image::huge_page_bytes / 2;
+  for (; bytes > image::page_bytes; bytes /= 2) {
+    const std::string size = fmt::format("{}/hugepages-{}kB", top, bytes / kibibyte);
+    if (is_set(size, "[always]") || (is_set(size, "[inherit]") && is_set(top, "[always]"))) break;
+  }
+  return bytes;
 }
 
 std::uint64_t limited_group() {

@@ -29,6 +29,10 @@ std::uint64_t past_use_bound_bytes(bool is_polled);
 // The difference of two readings is how many huge pages the machine has freed between them.
 std::int64_t huge_pages_freed();
 
+// The most that one page fault brings to a program that has asked for no huge pages, leaving out
+// the full-sized ones. It is more than a page where the kernel always uses smaller huge pages.
+std::uint64_t read_fault_bytes(const std::string& root = "");
+
 // The inode of this process's innermost control group with a limit of memory. 0 if there is none.
 std::uint64_t limited_group();
 

@@ -13,6 +13,14 @@
 #include "image/trace/stub.h"
 
 namespace ferry::agent {
+namespace {
+
+std::uint64_t bytes_of_a_fault() {
+  static const std::uint64_t bytes = read_fault_bytes();
+  return bytes;
+}
+
+}  // namespace
 
 // Whatever ran since an earlier reading either lives and has a mark, or has ended since. A child
 // may end in the middle of a reading, so each stretch begins at the reading before the last.
@@ -66,7 +74,7 @@ RankPeak::Counters RankPeak::read_counters() const {
 
 // Children come first, so one that its parent waits for meanwhile counts twice and is not missed.
 RankPeak::Counters RankPeak::read_counters_once() const {
-  constexpr std::uint64_t many_faults = 16 * mebibyte / image::page_bytes;
+  const std::uint64_t many_faults = 16 * mebibyte / bytes_of_a_fault();
   enum : std::uint8_t { flags = 9, minflt, cminflt, majflt, cmajflt, starttime = 22, vsize };
   constexpr std::size_t sigignore = 33;
   constexpr std::uint64_t forked_without_exec = 0x40;
@@ -124,7 +132,7 @@ RankPeak::Reading RankPeak::measure(Counters& counters) const {
       own_shared_bytes = std::max(own_shared_bytes, size.shared_bytes - of_group);
     process.mark_bytes = counted + less(size.mark_bytes, size.resident_bytes + freed);
     if (process.is_new_fork)
-      process.mark_bytes = std::min(process.mark_bytes, process.faults * image::page_bytes);
+      process.mark_bytes = std::min(process.mark_bytes, process.faults * bytes_of_a_fault());
     use.peak.bytes += process.mark_bytes;
   }
   use.carried_bytes += own_shared_bytes;
@@ -132,26 +140,29 @@ RankPeak::Reading RankPeak::measure(Counters& counters) const {
 }
 
 // A process's mark ends with it, but its page faults pass to its parent. Each page that it had
-// beyond its last known mark took a fault, and each huge one is among those that the machine freed.
+// beyond its last known mark came by a fault, and each huge one is among those that the machine
+// freed.
 protocol::move::Peak RankPeak::use_of_ended(const Counters& before, const Counters& between,
                                             const Counters& now) {
+  const std::uint64_t fault_bytes = bytes_of_a_fault();
   std::uint64_t faults = less(now.ended_faults, before.ended_faults);
   std::vector<EndedProgram> noted = between.noted;
   noted.insert(noted.end(), now.noted.begin(), now.noted.end());
   std::uint64_t measured_faults = 0;  // whose huge pages are in a noted mark
   for (const EndedProgram& program : noted) {
     faults = less(faults, program.faults);
-    if (std::cmp_less(program.peak_pages, program.faults)) measured_faults += program.faults;
+    if (program.peak_bytes(fault_bytes) < program.faults * fault_bytes)
+      measured_faults += program.faults;
   }
-  std::uint64_t bytes = joint_peak_bytes(noted);
+  std::uint64_t bytes = joint_peak_bytes(noted, fault_bytes);
   for (const auto& [pid, process] : before.living) {
-    if (now.living.contains(pid) || process.mark_bytes >= process.faults * image::page_bytes ||
+    if (now.living.contains(pid) || process.mark_bytes >= process.faults * fault_bytes ||
         std::ranges::count(noted, process.size.own_pid, &EndedProgram::own_pid) > 0)
       continue;
     faults = less(faults, process.faults);
     bytes += process.mark_bytes;
   }
-  bytes += faults * image::page_bytes;
+  bytes += faults * fault_bytes;
   const std::uint64_t huge_pages = std::min<std::uint64_t>(
       less(less(now.ended_faults, now.keepers_faults),
            less(before.ended_faults, before.keepers_faults) + measured_faults),

@@ -44,18 +44,17 @@ long read_own_mark_pages() {
 
 const ProgramMoment program_start = read_program_moment();
 
-// A fork leaves none, since its mark counts the pages that it shares with its parent. The mark
-// knows nothing of the time before the exec, so each fault of that time counts as a page.
+// A fork leaves none, since its mark counts the pages that it shares with its parent.
 [[gnu::destructor]] void note_peak() {
   if (syscall(SYS_getpid) != program_start.pid) return;
   const KeptErrno kept;
   const ProgramMoment end = read_program_moment();
   const long mark_pages = read_own_mark_pages();
   if (mark_pages == 0) return;
-  const long pages = std::min(end.faults, program_start.faults + mark_pages);
   syscall(SYS_symlink,
           ShortPath()
-              .append("{} {} {} {}", end.faults, pages, program_start.time_us, end.time_us)
+              .append("{} {} {} {} {}", end.faults, program_start.faults, mark_pages,
+                      program_start.time_us, end.time_us)
               .c_str(),
           ShortPath().append("{}/{}{}", guest_mount, peak_note_prefix, end.pid).c_str());
 }

@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "agent/memory/ended_programs.h"
+
 namespace ferry::agent {
 namespace {
 
@@ -40,6 +42,27 @@ TEST_F(AvailableMemory, KnowsTheOlderHierarchy) {
   write("/sys/fs/cgroup/memory/job/memory.limit_in_bytes", "5000\n");
   write("/sys/fs/cgroup/memory/job/memory.usage_in_bytes", "6000\n");
   EXPECT_EQ(available_memory_bytes(root), 0);
+}
+
+using FaultBytes = AvailableMemory;
+
+TEST_F(FaultBytes, AreThoseOfTheLargestSmallHugePageThatIsAlwaysUsed) {
+  const std::string top = "/sys/kernel/mm/transparent_hugepage";
+  EXPECT_EQ(read_fault_bytes(root), 4096);
+  write(top + "/enabled", "always [madvise] never\n");
+  write(top + "/hugepages-16kB/enabled", "[always] inherit madvise never\n");
+  write(top + "/hugepages-64kB/enabled", "always [inherit] madvise never\n");
+  write(top + "/hugepages-128kB/enabled", "always inherit madvise [never]\n");
+  write(top + "/hugepages-2048kB/enabled", "[always] inherit madvise never\n");
+  EXPECT_EQ(read_fault_bytes(root), 16 * 1024);
+  write(top + "/enabled", "[always] madvise never\n");
+  EXPECT_EQ(read_fault_bytes(root), 64 * 1024);
+}
+
+TEST(EndedPrograms, CountByTheirMarksWhereAFaultBringsSeveralPages) {
+  const EndedProgram program{.faults = 1100, .early_faults = 10, .mark_pages = 4000};
+  EXPECT_EQ(joint_peak_bytes({program}, 4096), 1100 * 4096);
+  EXPECT_EQ(joint_peak_bytes({program}, 16384), 10 * 16384 + 4000 * 4096);
 }
 
 }  // namespace
