@@ -14,7 +14,7 @@ The failing test was nearly always a new one. A whole run takes over half an hou
 | **Four copies of a test on two CPUs** | Chosen. Three rare failures had shown in 7 of 12, 6 of 20 and 2 of 16 such runs |
 | **Seeded delays at the hold points** | Chosen too. They give the orders of a starved agent without its load, and the same seed gives the same delays |
 
-A quarter of the visits to a hold point wait, for up to 100 ms. The delay follows from the seed, the point's name and the number of the visit in that process, so it does not depend on other points.
+At first a quarter of the visits to a hold point wait, for up to 100 ms. Later ones do so ever more rarely, since a fixed share took 100 s from a return of 8,000 files. The delay follows from the seed, the point's name and the number of the visit in that process, so it does not depend on other points.
 The scheduler's part of a run cannot be repeated. Agents that ssh starts do not get the seed.
 
 The first version held only the one transfer, as an armed point does, while its event loop ran on. That made an order which no real agent can have: a wave found the booking of its own earlier attempt, whose end was queued behind the hold.

@@ -88,7 +88,10 @@ class HoldPoint {
     const std::scoped_lock lock(mutex);
     const unsigned visit = visits[std::string(point)]++;
     std::mt19937_64 random(std::hash<std::string>()(fmt::format("{} {} {}", seed, point, visit)));
-    constexpr double share_delayed = 0.25;
+    // Some points come once for each file, so delays get rarer.
+    constexpr double first_share = 0.25;
+    constexpr double visits_to_halve = 16;
+    const double share_delayed = first_share / (1 + visit / visits_to_halve);
     if (!std::bernoulli_distribution(share_delayed)(random)) return 0s;
     const Duration::rep most = timeouts::hold_point_delay_max.count();
     return Duration(std::uniform_int_distribution<Duration::rep>(0, most)(random));
