@@ -80,7 +80,9 @@ Result<std::set<std::string>> commands_of(const Setting& setting,
 Result<> load_settings(std::span<const Subcommand> subcommands, const std::string& command,
                        Syntax& syntax) {
   for (const Setting& setting : FERRY_TRY(read_site_files())) {
-    if (FERRY_TRY(commands_of(setting, subcommands)).contains(command)) syntax.add_setting(setting);
+    const std::set<std::string> commands = FERRY_TRY(commands_of(setting, subcommands));
+    if (commands.contains(command)) syntax.add_setting(setting);
+    syntax.offer_setting(setting, commands);
   }
   return {};
 }
@@ -191,6 +193,17 @@ Result<Syntax::Words> Syntax::apply_filter(Words words) const {
 
 void Syntax::describe(const std::string& names, const char* value_name, const char* help) {
   app_.add_flag(names)->description(help)->option_text(value_name);
+}
+
+void Syntax::follow_setting(std::string command, std::string option,
+                            std::optional<Setting>& found) {
+  followed_[{std::move(command), std::move(option)}] = &found;
+}
+
+void Syntax::offer_setting(const Setting& setting, const std::set<std::string>& commands) {
+  for (const auto& [name, found] : followed_) {
+    if (commands.contains(name.first) && setting.option == name.second) *found = setting;
+  }
 }
 
 bool Syntax::has_option(const std::string& name) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -58,6 +59,10 @@ class Syntax {
   void add_filtered(std::string_view name) { filtered_.emplace(name); }
   std::vector<Setting> filtered_settings() const;
 
+  // For a command that acts as another later: `found` gets what the site files give to that one.
+  void follow_setting(std::string command, std::string option, std::optional<Setting>& found);
+  void offer_setting(const Setting& setting, const std::set<std::string>& commands);
+
   bool has_option(const std::string& name) const;
   void add_setting(const Setting& setting);  // it overrides those of other files
   Result<> apply_settings();                 // to the options that the parse has not met
@@ -70,6 +75,7 @@ class Syntax {
   std::set<std::string> filtered_;
   std::vector<Setting> settings_;
   std::set<std::string> from_files_;
+  std::map<std::pair<std::string, std::string>, std::optional<Setting>*> followed_;
   Filter filter_;
 };
 

@@ -29,6 +29,7 @@
 #include "cli/launch_line/srun_stand_in.h"
 #include "cli/launch_line/step_files.h"
 #include "cli/logging/logging.h"
+#include "cli/moves/options.h"
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
 #include "cli/rejoin/seats.h"
@@ -62,6 +63,7 @@ struct RunArguments : LaunchLine {
   std::optional<double> health_seconds;
   std::optional<double> notice_seconds;
   std::optional<std::string> late_signal;
+  std::optional<Setting> drain_method;
   std::string event_log;
   std::vector<std::string> accept;
   DeclaredDirectories directories;
@@ -111,6 +113,7 @@ void declare_ranks(Syntax& syntax, RunOptions& job) {
 }
 
 void declare_auto_drain_config(Syntax& syntax, RunArguments& options) {
+  syntax.follow_setting("drain", "--method", options.drain_method);
   // With a busy loop on one of 16 nodes, steps were back within 5% after 20 to 21 s. Off, since a
   // drain uses up a spare and stalls the job, and early rules drained nodes for no gain. Turn it on
   // for a long job with spares on shared nodes. See journal/slow-nodes.md.
@@ -166,6 +169,11 @@ Result<protocol::AutoDrainConfig> plan_auto_drain_config(const RunArguments& opt
   if (options.late_signal) {
     auto_drain_config.late_signal =
         FERRY_TRY(parse_warning_signal("--late-signal", *options.late_signal));
+  }
+  if (const std::optional<Setting>& setting = options.drain_method) {
+    const Result<move::Method> method = parse_method(setting->value.value_or(""));
+    if (!method) return fail("{}: {}", setting->place(), method.error().message);
+    auto_drain_config.method = *method;
   }
   return auto_drain_config;
 }

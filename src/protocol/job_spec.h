@@ -14,6 +14,7 @@
 #include "protocol/binding.h"
 #include "protocol/ids.h"
 #include "protocol/launcher_rules.h"
+#include "protocol/move/method.h"
 
 namespace ferry::protocol {
 
@@ -111,6 +112,7 @@ struct AutoDrainConfig {
   Duration health_period = timeouts::default_health_interval;
   Duration notice = timeouts::default_notice;  // after SIGTERM or a failed health command
   std::int32_t late_signal = 0;  // for all ranks, if a drain will miss its deadline; 0 for none
+  move::Method method = move::Method::automatic;  // that the site files give to `ferry drain`
 };
 
 enum class Launcher : std::uint8_t { stand_in, ssh, slurm, none };

@@ -62,6 +62,7 @@ def test_a_file_reads_the_same_however_it_was_saved(ferry, text):
     ("bind-to = moon", "line 3: --bind-to moon"),
     ('job = "ocean', "line 3: a quote is not closed"),
     ("job = “ocean”", "line 3: its quotes are curly"),
+    ("method = quick", "line 3: --method is 'quick'"),
     ("[drane]\r\njson", "line 4: its section is [drane]"),
     ("[drain]\r\nspares = 1", "line 4: 'ferry drain' has no option --spares")])
 def test_a_bad_line_is_named(ferry, line, complaint):
@@ -84,6 +85,18 @@ def test_defaults_that_do_not_fit_a_launch_do_not_fail_it(ferry):
     assert ferry.run("--local", 1, "--native", *RANKS).ok().lines() == ["0 on 0"]
     assert ferry.run("--local", 2, "--slots", 1, "-n", 2, *RANKS).ok().lines() == ["0 on 0", "1 on 1"]
     assert ferry.run("--local", 1, "--hand-back", "true").status == 2
+
+
+@pytest.mark.parametrize("section", ["", "[drain]"])
+def test_the_drains_that_ferry_starts_use_the_method_of_the_launch(ferry, section):
+    configure(ferry, f"{section}\nmethod = waves\n")
+    job = ferry.start("-n", 2, "--local", 2, "--spares", 1, "--health-period", 0.1, "--notice", 600,
+                      "--health-command", "test ! -e notice-$FERRY_NODE", ENDS, "never").wait_running()
+    configure(ferry, "")
+    (ferry.directory / "notice-local0").touch()
+    moves = job.wait_for(lambda: (found := job.ferry("history", "--json").ok().json()["moves"])[1:] and found, "the moves")
+    assert [move["method"] for move in moves] == ["waves"] * 2
+    job.ferry("stop").ok()
 
 
 def test_each_command_takes_its_own_defaults(ferry):

@@ -9,7 +9,6 @@
 #include "protocol/history/event_history.h"
 
 namespace ferry::cli {
-namespace {
 
 Result<move::Method> parse_method(const std::string& name) {
   const auto found = std::ranges::find(move::method_names, name);
@@ -17,8 +16,6 @@ Result<move::Method> parse_method(const std::string& name) {
     return static_cast<move::Method>(found - move::method_names.begin());
   return fail("--method is '{}'; write one of {}", name, fmt::join(move::method_names, ", "));
 }
-
-}  // namespace
 
 void MoveArguments::declare_basics(Syntax& syntax) {
   syntax.job_option(job);

@@ -40,6 +40,8 @@ struct MoveArguments {
   Instant limit() const;
 };
 
+Result<move::Method> parse_method(const std::string& name);
+
 // Each word is a name or a host list. In the order given, without repeats.
 Result<std::vector<NodeId>> find_nodes(const Contact& contact, std::span<const std::string> words);
 Result<NodeId> find_one_node(const Contact& contact, const std::string& word);
