@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/refusal.h"
 #include "image/arriving_rank.h"
+#include "image/local/way_back.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -141,6 +142,9 @@ bool Restorer::may_have_run() const {
 
 Result<> Restorer::publish() {
   FERRY_CHECK(!state_->pids.empty() && state_->process);
+  // The files of all ranks that come back lack their names meanwhile, so no part may look yet.
+  if (const auto& rejoined = state_->group.rejoined)
+    FERRY_TRY(on_side(Side::destination, rejoined->view->way_back->write_changes()));
   for (const auto& part : std::views::reverse(state_->parts))
     FERRY_TRY(on_side(Side::destination, part->publish()));
   return {};

@@ -139,6 +139,8 @@ constexpr Duration placement_promise = 5s;
 // How long a destination that was full or closed is not chosen again. By then the root has its
 // report.
 constexpr Duration lost_race = 1s;
+// How long a drain waits for the figures of the moves by which its ranks have come back.
+constexpr Duration recall_report = 2s;
 // The interval between a drain's reports of progress, which also tell its command that the agent is
 // alive.
 constexpr Duration drain_tick = 200ms;

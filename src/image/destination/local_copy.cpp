@@ -38,7 +38,8 @@ void LocalCopy::note_wave(std::span<const local::PartedRank> ranks) {
 Result<> LocalCopy::receive_again(Stream& stream) {
   const std::scoped_lock lock(mutex_);
   if (!store_) return fail("the first wave of its group has not arrived");
-  if (FERRY_TRY(arrival_.receive_again(stream))) copied_files_.reset();
+  copied_files_.reset();
+  FERRY_TRY(arrival_.receive_again(stream));
   return send_message(stream, true);
 }
 

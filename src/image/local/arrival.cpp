@@ -15,6 +15,7 @@
 #include "image/local/disk_room.h"
 #include "image/local/draft_room.h"
 #include "image/local/empty_copies.h"
+#include "image/local/guarded.h"
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
 #include "image/local/mounted_directories.h"
@@ -23,6 +24,7 @@
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
 #include "image/local/root_links.h"
+#include "image/local/spool.h"
 #include "image/local/table_room.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
@@ -96,6 +98,8 @@ struct Arrival::State {
   std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
   std::map<std::string, FileId> aliased;  // the file that each alias of one is to show
   bool is_committed = false;
+  std::uint32_t later_waves = 0;  // whose files are in the store
+  bool is_wave_half_stored = false;
 
   // An inner root goes first, so that the directories which were made for both can go.
   ~State() {
@@ -368,14 +372,27 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
   return send_message(stream, directories);
 }
 
-Result<bool> Arrival::receive_again(Stream& stream) {
-  bool has_changed = false;
-  for (NewRoot& root : state_->roots) {
-    if (FERRY_TRY(receive_message<bool>(stream)))
-      has_changed |=
-          FERRY_TRY(root.receive_again(stream, {state_->plan->accepted, state_->warnings}));
+Result<> Arrival::receive_again(Stream& stream) {
+  State& state = *state_;
+  if (state.is_wave_half_stored) return fail("an earlier wave's files could not all be stored");
+  FERRY_TRY(send_message(stream, state.later_waves));
+  std::list<std::pair<NewRoot&, Spool>> spools;
+  for (NewRoot& root : state.roots) {
+    const auto growth_bytes = FERRY_TRY(receive_message<std::optional<std::uint64_t>>(stream));
+    if (!growth_bytes) continue;
+    const StoredRoot& stored = root.stored();
+    const WorkingAt working(stored.record.root);
+    const Fd directory = FERRY_TRY(open_guarded(stored.directory, O_PATH | O_DIRECTORY));
+    spools.emplace_back(
+        root, FERRY_TRY(Spool::create(directory.get(), *growth_bytes, stored.record.root)));
+    FERRY_TRY(spools.back().second.fill_from(stream));
   }
-  return has_changed;
+  state.is_wave_half_stored = true;
+  for (auto& [root, spool] : spools)
+    FERRY_TRY(root.receive_again(spool, {state.plan->accepted, state.warnings}));
+  state.is_wave_half_stored = false;
+  ++state.later_waves;
+  return {};
 }
 
 bool Arrival::is_complete() const {

@@ -25,8 +25,8 @@ class Arrival {
   Result<> receive(Stream& stream, const OnNewStore& on_new_store = {});
   bool is_complete() const;  // the pass was the source's capture()
 
-  // After commit(), for each later wave; it syncs itself. It returns whether a file has changed.
-  Result<bool> receive_again(Stream& stream);
+  // After commit(), for each later wave; it syncs itself. No file changes before all have come.
+  Result<> receive_again(Stream& stream);
 
   // After the last pass, and before the host says that it is ready. Earlier passes sync themselves.
   Result<> sync();

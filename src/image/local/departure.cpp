@@ -17,6 +17,7 @@
 #include "image/local/guarded.h"
 #include "image/local/mounted_directories.h"
 #include "image/local/neighbours.h"
+#include "image/local/originals_sync.h"
 #include "image/local/outside_mappers.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
@@ -25,6 +26,7 @@
 #include "image/local/removal_times.h"
 #include "image/local/root_links.h"
 #include "image/local/seal.h"
+#include "image/local/spool.h"
 #include "image/local/store_sites.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
@@ -46,6 +48,8 @@ struct Source {
   std::optional<TreeSender> sender;
   Ledger ledger;       // as it was before the last walk
   Ledger sent_ledger;  // as the destination has it
+  // `sender` and `sent_ledger` before the last wave, if that has changed them.
+  std::optional<std::pair<TreeSender, Ledger>> before_wave;
 };
 
 // Whether a name has come or gone at the top since that time. Other users and the agent do that in
@@ -417,6 +421,8 @@ struct Departure::State {
   std::optional<Sources> sources;  // from the first pass on
   std::stop_source cut;
   bool leaves_ranks_running = false;  // in the last pass
+  std::uint32_t later_waves = 0;      // the destination has got so many, or one less
+  OriginalsSync originals;
   MountedDirectories mounted;
   std::vector<std::string> neighbours;    // see neighbours.h
   std::set<std::string> services;         // those of them that stay, here or earlier
@@ -767,6 +773,30 @@ struct Departure::State {
     return source.stored != nullptr ? check_intact(*source.stored) : Result<>();
   }
 
+  // A store that all its ranks leave at once does not go home.
+  void sync_originals(const Source& source) {
+    if (is_in_memory(source.top.get()) || (source.stored != nullptr && !leaves_ranks_running))
+      return;
+    originals.start(source.top.get(), source.path, source.sender->sent_paths());
+  }
+
+  Result<> send_root_again(Stream& stream, Source& source, const WaveFiles& files) {
+    const auto walk_again = [&] {
+      TableRoom room(scope.free_memory, TableRoom::Pass::later);
+      return walk_source(source, room);
+    };
+    source.ledger = FERRY_TRY(ledger_of(source));
+    auto pass = FERRY_TRY(source.sender->plan_again(files, walk_again));
+    FERRY_TRY(send_message(stream, pass ? std::optional(pass->growth_bytes) : std::nullopt));
+    if (!pass) return {};
+    source.before_wave.emplace(source.sender->duplicate_state(), source.sent_ledger);
+    SpoolFeed feed(stream);
+    FERRY_TRY(source.sender->send_again(feed, std::move(*pass)));
+    FERRY_TRY(send_ledger(feed, source));
+    sync_originals(source);
+    return feed.end();
+  }
+
   // A script may enter one linked directory after another, for as long as it runs.
   bool needs_no_comparison(int pid, const std::string& path) const {
     if (!is_on_local_disk(path, sources->mounts)) return true;
@@ -840,6 +870,8 @@ struct Departure::State {
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
+    for (const Source& source : sources->all) sync_originals(source);
+    originals.wait(cut.get_token());
     if (is_last || trees.empty()) return {};
     // The destination's mount may have been silent at first, or lie behind a symbolic link.
     const std::vector<std::string> served =
@@ -985,15 +1017,19 @@ Result<> Departure::capture_for_first_wave(Stream& stream, std::span<const int> 
   return capture(stream, pids);
 }
 
-Result<> Departure::send_again(Stream& stream, const std::set<FileId>& files) {
-  for (Source& source : state_->sources->all) {
-    const bool has_any = source.sender->has_any_of(files);
-    FERRY_TRY(send_message(stream, has_any));
-    if (!has_any) continue;
-    source.ledger = FERRY_TRY(state_->ledger_of(source));
-    FERRY_TRY(source.sender->send_again(stream, files));
-    FERRY_TRY(state_->send_ledger(stream, source));
+Result<> Departure::send_again(Stream& stream, const WaveFiles& files) {
+  State& state = *state_;
+  const auto arrived = FERRY_TRY(receive_message<std::uint32_t>(stream));
+  for (Source& source : state.sources->all) {
+    if (source.before_wave && arrived < state.later_waves) {
+      source.sender.emplace(std::move(source.before_wave->first));
+      source.sent_ledger = std::move(source.before_wave->second);
+    }
+    source.before_wave.reset();
   }
+  state.later_waves = arrived + 1;
+  for (Source& source : state.sources->all) FERRY_TRY(state.send_root_again(stream, source, files));
+  state.originals.wait(state.cut.get_token());
   return {};
 }
 

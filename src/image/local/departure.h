@@ -10,6 +10,7 @@
 #include "image/files/file.h"
 #include "image/files/file_id.h"
 #include "image/local/disks.h"
+#include "image/local/parted.h"
 #include "image/local/store.h"
 
 namespace ferry::image::local {
@@ -68,9 +69,10 @@ class Departure {
   Result<> capture(Stream& stream, std::span<const int> pids);
 
   // In its place, if some of the ranks run on behind a gate; see parted.h. Each later wave then
-  // calls send_again() with its frozen ranks' files, which meets Arrival::receive_again().
+  // calls send_again() with its frozen ranks' files, which meets Arrival::receive_again(). That
+  // may be repeated after a failure.
   Result<> capture_for_first_wave(Stream& stream, std::span<const int> pids);
-  Result<> send_again(Stream& stream, const std::set<FileId>& files);
+  Result<> send_again(Stream& stream, const WaveFiles& files);
 
   // After a pass. These ask no disk, and any thread may call them between passes.
   std::vector<std::string> roots() const;  // that travel; empty if the hosts share every disk

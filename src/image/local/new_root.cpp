@@ -134,11 +134,11 @@ Result<TreeReceiver::Changes> NewRoot::receive_steps(Stream& stream, const Metad
   return changes;
 }
 
-Result<bool> NewRoot::receive_again(Stream& stream, const MetadataPolicy& policy) {
+Result<> NewRoot::receive_again(Stream& stream, const MetadataPolicy& policy) {
   const WorkingAt working(stored().record.root);
-  const TreeReceiver::Changes changes = FERRY_TRY(receive_steps(stream, policy));
-  FERRY_TRY(sync());
-  return !changes.of_copies.empty();
+  receiver_->keep_names_whole();
+  FERRY_TRY(receive_steps(stream, policy));
+  return sync();
 }
 
 Result<> NewRoot::sync() {

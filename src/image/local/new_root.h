@@ -22,9 +22,8 @@ class NewRoot {
   Result<> make_missing(const std::string& path);
 
   Result<> receive(Stream& stream, const RootPlan& plan, const MetadataPolicy& policy);
-  // What TreeSender::send_again() sends, also after hand_over(). It returns whether a file has
-  // changed.
-  Result<bool> receive_again(Stream& stream, const MetadataPolicy& policy);
+  // What TreeSender::send_again() sends, also after hand_over().
+  Result<> receive_again(Stream& stream, const MetadataPolicy& policy);
   Result<> sync();
   Result<> activate();
   HeldRoot hand_over();

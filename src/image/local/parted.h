@@ -7,11 +7,13 @@
 
 #include <span>
 
-#include "base/stream.h"
 #include "image/local/copied_file.h"
 #include "image/local/store.h"
+#include "image/local/walk.h"
 
 namespace ferry::image::local {
+
+class WayBack;
 
 struct PartedRank {
   std::uint32_t rank = 0;
@@ -32,16 +34,27 @@ struct LeftView {
   std::optional<LeftHost> left_host;
   std::string id_table;  // a rank's files of these names; empty if it has none
   std::string listing_order;
+  std::shared_ptr<WayBack> way_back;
 };
 
-// The regular files that the process or its descendants have open for writing.
-std::vector<FileId> find_written_files(int ancestor);
+// The regular files that the process or its descendants have open.
+struct OpenFiles {
+  std::vector<FileId> written;
+  std::vector<FileId> read;
+};
+OpenFiles find_open_files(int ancestor);
 
-// What these ranks may have changed in the copy. Each call meets take_back().
-Result<> send_back(Stream& stream, const PartedCopy& copy, const Store* store,
-                   std::span<const std::uint32_t> ranks);
+// What a later wave takes along.
+struct WaveFiles {
+  std::set<FileId> written;
+  std::set<FileId> read;            // these only if a program outside the job has changed them
+  std::set<FileId> of_other_ranks;  // which those write, perhaps in the copy
 
-// Changes the originals in place, and syncs them. It may be repeated after a failure.
-Result<> take_back(Stream& stream, const LeftView& view);
+  bool is_open(FileId file) const { return written.contains(file) || read.contains(file); }
+};
+
+// Gives the wave's files the names that a new walk has found, since their ranks now know them by
+// those. All others keep the names that they have in `tree`.
+Result<> follow_names(Tree& tree, const Tree& now, const WaveFiles& files);
 
 }  // namespace ferry::image::local

@@ -3,6 +3,7 @@
 // Unless it says otherwise, a call may wait for a disk, so the event loop must not make it.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -47,6 +48,10 @@ class Store {
   const std::vector<StoredRoot>& roots() const { return roots_; }
   std::string host_path(const std::string& path) const;  // of what the ranks see at `path`
 
+  // While ranks of its group are still at the source, whose files are then not its own to change.
+  bool is_parted() const { return is_parted_; }
+  void set_parted(bool is_parted) { is_parted_ = is_parted; }
+
   // Whether the root's copy has never held a file, and its disk has failed or hangs.
   bool can_do_without(const StoredRoot& root) const;
   bool is_still_empty(const StoredRoot& root) const;  // asks no disk
@@ -70,7 +75,8 @@ class Store {
   std::shared_ptr<const EmptyCopies> empty_;  // null if nobody has watched
   std::optional<LeftHost> left_host_;
   std::shared_ptr<ViewUpkeep> upkeep_;  // may be null
-  std::mutex mutex_;                    // for `watch_`
+  std::atomic<bool> is_parted_ = false;
+  std::mutex mutex_;  // for `watch_`
   std::unique_ptr<StoreWatch> watch_;
 };
 

@@ -15,9 +15,6 @@
 namespace ferry::image::local {
 namespace {
 
-// Up to here, to sync each file is quicker than to wait for all that others have written.
-constexpr std::size_t separate_syncs_max = 256;
-
 Result<Fd> make_directory(int parent, const char* name, const std::string& shown) {
   if (mkdirat(parent, name, S_IRWXU) != 0 || fchmodat(parent, name, S_IRWXU, 0) != 0)
     return fail_errno("cannot make a directory in {}", shown);
@@ -127,10 +124,16 @@ Result<> TreeReceiver::apply(const step::Link& link) {
 
 Result<> TreeReceiver::apply(const step::Open& open) {
   constexpr mode_t mode = S_IRUSR | S_IWUSR;
+  const Status before =
+      keeps_names_whole_ ? status_at(top(), open.path).value_or(Status()) : Status();
   if (!open.is_new) FERRY_TRY(check(fchmodat(top(), open.path.c_str(), mode, 0) == 0, open.path));
   open_ = open.is_new ? open_below(top(), open.path, O_WRONLY | O_CREAT | O_EXCL, mode)
-                      : open_below(top(), open.path, O_WRONLY);
+                      : open_below(top(), open.path, O_RDWR);
   FERRY_TRY(check(open_ && fchmod(open_.get(), mode) == 0, open.path));
+  if (S_ISREG(before.mode)) {
+    old_version_ = std::make_unique<OldVersion>(FERRY_TRY(OldVersion::put_in_place_of(
+        open_.get(), before, joined(directory_path_ + "/tree", open.path), open.size)));
+  }
   open_path_ = open.path;
   behind_.emplace(open_.get());
   if (open.is_new) prepare_flags(open_.get(), open.flags);
@@ -219,6 +222,13 @@ Result<> TreeReceiver::set_metadata(int file, const step::Finish& finish) const 
 Result<> TreeReceiver::apply(const step::Finish& finish) {
   const Fd file = open_ ? std::move(open_) : open_below(top(), finish.path, O_PATH);
   FERRY_TRY(check(static_cast<bool>(file), finish.path));
+  if (const std::unique_ptr<OldVersion> old = std::move(old_version_)) {
+    // The time says which of two copies is the later one.
+    const std::array times{timespec{.tv_nsec = UTIME_OMIT},
+                           to_timespec(finish.status.times.modified)};
+    FERRY_TRY(check(futimens(file.get(), times.data()) == 0, finish.path));
+    FERRY_TRY(old->give_way_to(file.get()));
+  }
   FERRY_TRY(set_metadata(file.get(), finish));
   const std::optional<Status> copy = status_at(file.get(), "");
   if (!copy) return check(false, finish.path);

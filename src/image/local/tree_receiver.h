@@ -5,6 +5,7 @@
 #include "image/files/sync.h"
 #include "image/local/blocks.h"
 #include "image/local/copied_file.h"
+#include "image/local/old_version.h"
 #include "image/local/steps.h"
 
 namespace ferry::image::local {
@@ -22,6 +23,9 @@ class TreeReceiver {
   static Result<TreeReceiver> create(const std::string& directory, std::string root);
 
   Result<Changes> receive(Stream& stream, const MetadataPolicy& policy, OnWritten on_written = {});
+
+  // For a copy that may go home: from now on a file has no name while it is half written.
+  void keep_names_whole() { keeps_names_whole_ = true; }
 
   // All that the passes have changed since the last call, and these files beside the copy.
   Result<> sync(const std::vector<std::string>& others = {});
@@ -61,6 +65,7 @@ class TreeReceiver {
   std::map<std::string, std::vector<const CopiedFile*>> listings_;  // by directory
   std::set<std::string> unsynced_;
   bool has_synced_ = false;
+  bool keeps_names_whole_ = false;
 
   // Within a pass.
   const MetadataPolicy* policy_ = nullptr;
@@ -69,6 +74,7 @@ class TreeReceiver {
   Fd open_;
   std::string open_path_;
   std::optional<WriteBehind> behind_;
+  std::unique_ptr<OldVersion> old_version_;  // of `open_`
 };
 
 }  // namespace ferry::image::local

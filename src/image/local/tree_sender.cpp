@@ -425,6 +425,7 @@ class TreeSender::Pass {
     sent.attributes_digest = state_of({}, metadata, 0).attributes_digest;
     if (S_ISREG(work.status.mode)) {
       FERRY_TRY(out_.put(step::Open{path, !work.has_copy, work.status.size, metadata.flags}));
+      sender_.sent_paths_.push_back(path);
       FERRY_TRY(send_contents(file.get(), shown(path), work, sent.blocks));
       sent.shows_changes &= !cut_.stop_requested();
     } else if (!work.has_copy) {
@@ -535,37 +536,66 @@ TreeSender::TreeSender(int top, Options options)
 
 Result<> TreeSender::send(Stream& stream, Tree tree, const Writers& writers, std::stop_token cut) {
   ++passes_;
+  sent_paths_.clear();
   FERRY_TRY(Pass(*this, stream, tree, writers, std::move(cut)).run());
   tree_ = std::move(tree);
-  directories_.clear();
-  for (const Directory& directory : tree_) directories_[directory.path] = &directory;
+  index_directories();
   walked_ = writers.looked();
   std::erase_if(files_, [&](const auto& each) { return each.second.pass != passes_; });
   return {};
 }
 
-Result<> TreeSender::send_again(Stream& stream, const std::set<FileId>& files) {
-  Tree tree = tree_;
-  for (Directory& directory : tree) {
+void TreeSender::index_directories() {
+  directories_.clear();
+  for (const Directory& directory : tree_) directories_[directory.path] = &directory;
+}
+
+TreeSender TreeSender::duplicate_state() const {
+  TreeSender copy = *this;
+  copy.index_directories();
+  return copy;
+}
+
+Result<std::optional<TreeSender::LaterPass>> TreeSender::plan_again(
+    const WaveFiles& files, const std::function<Result<Tree>()>& walk) const {
+  const auto has_copy = [this](FileId id) {
+    return files_.contains(key_of({.status = {id, S_IFREG}}));
+  };
+  if (std::ranges::none_of(files.written, has_copy) && std::ranges::none_of(files.read, has_copy))
+    return std::nullopt;
+  LaterPass pass{tree_};
+  bool has_lost_name = false;
+  for (Directory& directory : pass.tree) {
     for (Entry& entry : directory.entries) {
-      if (!files.contains(entry.status.id)) continue;
+      if (!files.is_open(entry.status.id)) continue;
       const std::string path = joined(directory.path, entry.name);
       const WorkingAt working(joined(options_.root, path));
       const Status now = status_at(top_, path).value_or(Status());
-      if (now.id != entry.status.id)
-        return fail_transient("{} was replaced during the move", joined(options_.root, path));
-      entry.status = now;
+      has_lost_name |= now.id != entry.status.id;
+      if (now.id == entry.status.id) entry.status = now;
     }
   }
-  only_ = &files;
-  Result<> sent = send(stream, std::move(tree), Writers());
-  only_ = nullptr;
-  return sent;
+  if (has_lost_name) FERRY_TRY(follow_names(pass.tree, FERRY_TRY(walk()), files));
+  for (const Directory& directory : pass.tree) {
+    for (const Entry& entry : directory.entries) {
+      const Status& now = entry.status;
+      if (!files.is_open(now.id)) continue;
+      const Status& sent = files_.at(key_of(entry)).status;
+      const bool is_needed = has_lost_name || files.written.contains(now.id) ||
+                             now.size != sent.size || now.times.modified != sent.times.modified;
+      if (is_needed && pass.files.insert(now.id).second)
+        pass.growth_bytes +=
+            now.allocated_bytes - std::min(now.allocated_bytes, sent.allocated_bytes);
+    }
+  }
+  return has_lost_name || !pass.files.empty() ? std::optional(std::move(pass)) : std::nullopt;
 }
 
-bool TreeSender::has_any_of(const std::set<FileId>& files) const {
-  return std::ranges::any_of(
-      files, [this](FileId id) { return files_.contains(key_of({.status = {id, S_IFREG}})); });
+Result<> TreeSender::send_again(Stream& stream, LaterPass pass) {
+  only_ = &pass.files;
+  Result<> sent = send(stream, std::move(pass.tree), Writers());
+  only_ = nullptr;
+  return sent;
 }
 
 TreeSender::Key TreeSender::key_of(const Entry& entry) {

@@ -6,6 +6,7 @@
 
 #include "base/stream.h"
 #include "image/local/blocks.h"
+#include "image/local/parted.h"
 #include "image/local/steps.h"
 #include "image/local/walk.h"
 #include "image/local/writers.h"
@@ -28,11 +29,21 @@ class TreeSender {
   // contents that it has not sent to the next one.
   Result<> send(Stream& stream, Tree tree, const Writers& writers, std::stop_token cut = {});
 
-  // A pass that looks at these regular files alone, under the names that they had in the last one.
-  // The receiver may have changed any other since. No process may be writing to them.
-  Result<> send_again(Stream& stream, const std::set<FileId>& files);
+  // A later wave's pass looks only at that wave's files, since the receiver may have changed any
+  // other. `walk` is called if one of them has lost a name. There is none if nothing needs a look.
+  struct LaterPass {
+    Tree tree;
+    std::set<FileId> files;
+    std::uint64_t growth_bytes = 0;
+  };
+  Result<std::optional<LaterPass>> plan_again(const WaveFiles& files,
+                                              const std::function<Result<Tree>()>& walk) const;
+  Result<> send_again(Stream& stream, LaterPass pass);
 
-  bool has_any_of(const std::set<FileId>& files) const;
+  TreeSender duplicate_state() const;  // with which to go on if the receiver drops the next pass
+
+  // The regular files of which the last pass has sent anything.
+  const std::vector<std::string>& sent_paths() const { return sent_paths_; }
   bool has_sent(const std::string& path) const;
   std::vector<Version> sent_versions() const;  // of all that the receiver has
   Ledger news_of_last_pass(const Ledger& before) const { return before.news_from(came_, gone_); }
@@ -64,12 +75,14 @@ class TreeSender {
 
   void add_sent_versions(const Directory& directory, const Entry& entry,
                          std::vector<Version>& versions) const;
+  void index_directories();
   static Key key_of(const Entry& entry);
   static std::uint64_t contents_digest(const Entry& entry, const SentFile& sent);
 
   const std::set<FileId>* only_ = nullptr;  // within send_again()
   std::vector<Version> came_;               // in the last pass
   std::vector<Version> gone_;
+  std::vector<std::string> sent_paths_;
   int top_;
   Options options_;
   bool has_true_times_;

@@ -6,6 +6,7 @@
 #include "image/file_ids/guest_memory.h"
 #include "image/leaving_rank.h"
 #include "image/local/store_sites.h"
+#include "image/local/way_back.h"
 #include "image/parts/list.h"
 #include "image/parts/raw_ids.h"
 #include "image/parts/raw_listings.h"
@@ -88,8 +89,11 @@ class LocalFilesDestination : public DestinationPart {
       FERRY_TRY(try_raw_listings(listings->program, listings->samples, rank().process->accepted));
       return send_message(*streams.front(), true);
     }
-    if (left_ && std::holds_alternative<LocalReturn>(stage))
-      return local::take_back(*streams.front(), *left_);
+    if (left_ && std::holds_alternative<LocalReturn>(stage)) {
+      returned_ = FERRY_TRY(
+          left_->way_back->receive(*streams.front(), left_->store.get(), rank().process->warnings));
+      return {};
+    }
     if (!copy_) return fail("the source has sent local files that nobody has asked for");
     if (const auto* wave = std::get_if<LocalWave>(&stage)) {
       copy_->note_wave(wave->ranks);
@@ -123,6 +127,7 @@ class LocalFilesDestination : public DestinationPart {
 
   void keep() override {
     if (left_) {
+      left_->way_back->keep_changes();
       rank().process->store = left_->store;
       rank().process->left_host = left_->left_host;
     }
@@ -156,7 +161,8 @@ class LocalFilesDestination : public DestinationPart {
   std::shared_ptr<LocalCopy> copy_;  // if the rank needs one
   LocalCopy::CopiedFiles copied_;
   std::shared_ptr<const local::LeftView> left_;  // in its place, if the rank comes back
-  SpaceBooking trial_space_;                     // of a dry run
+  std::shared_ptr<local::WayBack::Changes> returned_;
+  SpaceBooking trial_space_;  // of a dry run
   bool is_mounted_ = false;
 };
 

@@ -4,6 +4,7 @@
 #include "image/file_ids/guest_state.h"
 #include "image/files/listing_order.h"
 #include "image/local/paths.h"
+#include "image/local/way_back.h"
 #include "image/proc.h"
 #include "image/sections.h"
 #include "image/wire.h"
@@ -62,6 +63,7 @@ Result<> LocalFiles::capture(Stream& stream, std::span<const int> keepers) {
 void LocalFiles::part(std::vector<Member> group, local::LeftView view) {
   group_ = std::move(group);
   view.copy = id();
+  view.way_back = std::make_shared<local::WayBack>();
   left_view_ = std::make_shared<local::LeftView>(std::move(view));
 }
 
@@ -74,12 +76,11 @@ Result<> LocalFiles::capture_parted(Stream& stream, std::span<const std::uint32_
     FERRY_TRY(send_section(stream, local_files_part_name, LocalStage(LocalReturn{})));
     return local::send_back(stream, *returning_, store_.get(), ranks);
   }
-  if (is_in_doubt_.exchange(true))
-    return fail_transient("an earlier wave's files have not all arrived");
+  const std::unique_lock lock(wave_mutex_, std::try_to_lock);
+  if (!lock) return fail_transient("an earlier wave's files are still being sent");
   FERRY_TRY(is_captured_ ? capture_later_wave(stream, ranks) : capture_first_wave(stream));
   FERRY_TRY(receive_message<bool>(stream));
   is_captured_ = true;
-  is_in_doubt_ = false;
   return {};
 }
 
@@ -88,7 +89,7 @@ Result<> LocalFiles::capture_first_wave(Stream& stream) {
   std::vector<int> keepers;
   for (const auto& [rank, keeper] : group_) {
     keepers.push_back(keeper);
-    written_.push_back({rank, local::find_written_files(keeper)});
+    written_.push_back({rank, local::find_open_files(keeper).written});
   }
   for (const auto& [path, contents] : {std::pair(id_table_path, &left_view_->id_table),
                                        std::pair(listing_order_path, &left_view_->listing_order)}) {
@@ -101,14 +102,19 @@ Result<> LocalFiles::capture_first_wave(Stream& stream) {
 
 Result<> LocalFiles::capture_later_wave(Stream& stream, std::span<const std::uint32_t> ranks) {
   LocalWave wave;
-  std::set<FileId> files;
+  local::WaveFiles files;
   for (std::size_t index = 0; index < group_.size(); ++index) {
     const auto& [rank, keeper] = group_[index];
-    if (std::ranges::count(ranks, rank) == 0) continue;
-    const local::PartedRank& now = wave.ranks.emplace_back(rank, local::find_written_files(keeper));
-    files.insert(now.written.begin(), now.written.end());
-    files.insert(written_[index].written.begin(), written_[index].written.end());
+    const bool is_in_wave = std::ranges::count(ranks, rank) > 0;
+    const std::vector<FileId>& at_first = written_[index].written;
+    (is_in_wave ? files.written : files.of_other_ranks).insert(at_first.begin(), at_first.end());
+    if (!is_in_wave) continue;
+    const auto [written, read] = local::find_open_files(keeper);
+    wave.ranks.push_back({rank, written});
+    files.written.insert(written.begin(), written.end());
+    files.read.insert(read.begin(), read.end());
   }
+  std::erase_if(files.read, [&](FileId file) { return files.of_other_ranks.contains(file); });
   FERRY_TRY(send_section(stream, local_files_part_name, LocalStage(wave)));
   return departure_.send_again(stream, files);
 }

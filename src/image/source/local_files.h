@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <variant>
 
 #include "image/local/departure.h"
@@ -64,8 +65,8 @@ class LocalFiles {
   bool is_parted() const { return !group_.empty() || returning_; }
   bool is_returning() const { return returning_.has_value(); }
 
-  // In place of capture(), if is_parted(), once these ranks are stopped. One that fails in a wave
-  // leaves the copy in doubt, and so all later ones fail too.
+  // In place of capture(), if is_parted(), once these ranks are stopped. It may be repeated
+  // after a failure, except for the first wave.
   Result<> capture_parted(Stream& stream, std::span<const std::uint32_t> ranks);
 
   std::shared_ptr<const local::LeftView> left_view() const;  // null before the first wave
@@ -101,7 +102,7 @@ class LocalFiles {
   std::vector<Member> group_;
   std::vector<local::PartedRank> written_;      // as of the first wave
   std::shared_ptr<local::LeftView> left_view_;  // is complete once is_captured_
-  std::atomic<bool> is_in_doubt_ = false;
+  std::mutex wave_mutex_;
 
   std::shared_ptr<const local::Store> store_;
   std::optional<local::PartedCopy> returning_;
