@@ -88,7 +88,7 @@ class Answers(Checks):
             counts = Counter(
                 (move["rank"], order["words"][0] == "drain" and move["from"])
                 for move in commits_of(order)
-                if (move["rank"], move["epoch"]) not in undone
+                if (move["rank"], move["epoch"]) not in undone and not is_way_back(move)
             )
             self.hold(23, max(counts.values(), default=1) == 1, f"{self.describe(order)} moved a rank twice")
 
@@ -98,11 +98,14 @@ class Answers(Checks):
         unasked.update(node for event in self.record.of("sick", "fault") for node in event.get("nodes", []))
         spreads = self.lawful_spreads()
         for history in self.record.commands("history")[-1:]:
-            for move in commits_of(history):
-                holds = (move["rank"], move["epoch"]) in {*told, *spreads} or move["from"] in unasked
+            commits = {(move["rank"], move["epoch"]): move for move in commits_of(history)}
+            for key, listed in commits.items():
+                # A way back belongs to the order that has sent the rank away.
+                move = commits.get((key[0], key[1] - 1), listed) if is_way_back(listed) else listed
+                holds = key in {*told, *spreads} or move["from"] in unasked
                 holds = holds or any(self.may_have_made(order, move) for order in self.orders)
-                holds = holds or self.is_reunion(move) or self.is_of_a_roll(move) or is_way_back(move)
-                self.hold(23, holds, f"no command told of {move}")
+                holds = holds or self.is_reunion(move) or self.is_of_a_roll(move)
+                self.hold(23, holds, f"no command told of {listed}")
 
     def is_of_a_roll(self, move: dict) -> bool:
         rolls = self.record.of("roll")

@@ -23,8 +23,9 @@ def named_nodes(command):
 
 
 def attempts(command):
+    """Without the ways back after a wave, which follow none of the command's options."""
     answer = command["answer"] or {}
-    return answer.get("moves", []) + answer.get("turned_down", [])
+    return [move for move in answer.get("moves", []) + answer.get("turned_down", []) if not is_way_back(move)]
 
 
 def logged_at(line):

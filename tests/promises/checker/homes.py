@@ -21,15 +21,23 @@ def differences(found, due):
 
 
 class Homes(Checks):
+    def lasting_moves(self, rank: int) -> dict[int, dict]:
+        """By the epochs that they would have had without the waves that a way back has undone."""
+        commits = {epoch: move for epoch, (move, *_) in self.commits[rank].items()}
+        undone = {each for epoch, move in commits.items() if is_way_back(move) for each in (epoch - 1, epoch)}
+        return {
+            epoch - sum(each < epoch for each in undone): move for epoch, move in commits.items() if epoch not in undone
+        }
+
     def check_groups(self):
         """A rank may be gone again before its first heartbeat on a node, so the commits say where it was."""
         if self.plan["parting"] or self.crashes or not self.complete:
             return
-        has_way_back = any(map(is_way_back, self.history))  # which gives only some of a group's ranks new epochs
         for rank, home in enumerate(self.plan["homes"]):
             first = self.plan["homes"].index(home)
-            for epoch, (move, *_) in [] if has_way_back else self.commits[rank].items():
-                for other, *_ in [self.commits[first][epoch]] if epoch in self.commits[first] else []:
+            others = self.lasting_moves(first)
+            for epoch, move in self.lasting_moves(rank).items():
+                for other in [others[epoch]] if epoch in others else []:
                     self.hold(101, other["to"] == move["to"], f"ranks {first} and {rank} parted in epoch {epoch}")
             for status in self.record.commands("status")[-1:] if not self.plan["ragged"] else []:
                 places = [found["node"] for found in (status["answer"] or {}).get("ranks", [])]

@@ -38,22 +38,17 @@ class Waves(Checks):
                 ends = {move["rank"]: move["to"] for move in commits if homes[move["rank"]] == home}
                 holds = len(ends) == homes.count(home) and len(set(ends.values())) == 1
                 self.hold(141, holds, f"{self.describe(order)} left the group of {home} on {ends}")
-        for start, end in self.partings if self.complete and not self.plan["parting"] and not self.crashes else []:
-            self.hold(141, end < self.launcher["end"], f"a group stayed parted {self.at(start)}")
+        for start, end in self.partings if self.complete else []:
+            is_cut_short = any(crash["time"] < start + 60 for crash in self.crashes) and self.end < start + 60
+            self.hold(141, end < self.launcher["end"] or is_cut_short, f"a group stayed parted {self.at(start)}")
 
     def check_diaries(self) -> None:
-        """A version beside the file counts only if ferry has pointed to it."""
-        said = self.all_words + "".join(command["errors"] for command in self.record.commands("recover"))
         for event in self.record.of("diaries"):
             for rank, text in enumerate(event["texts"]):
                 facts = self.record.facts[rank]
                 written = [int(line.split()[2], 16) for line in facts["V"] if line.startswith("entry ")]
                 count = int(facts["L"][-1]) + 1 if facts["L"] else 0
-                due = struct.pack(f"<{count}Q", *written[:count]).hex()
-                named = event["beside"][rank] if f"diary.{rank}.ferry-" in said else []
-                is_beside = any(other.startswith(due) for other in named)
-                self.totals["synced files that came home under another name"] += is_beside and not text.startswith(due)
-                holds = text.startswith(due) or is_beside
+                holds = text.startswith(struct.pack(f"<{count}Q", *written[:count]).hex())
                 self.hold(142, holds, f"rank {rank} had synced {count} entries, and its home has {len(text) // 16}")
 
     def check_loans(self) -> None:

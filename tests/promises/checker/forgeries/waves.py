@@ -21,7 +21,6 @@ def last_wave_elsewhere(record):
 @breaks(142, needs_exit_0=False)
 def synced_entries_lost(record):
     texts = record.of("diaries")[0]["texts"]
-    record.of("diaries")[0]["beside"][0] = []
     texts[0] = texts[0][: 16 * int(record.facts[0]["L"][-1])]
 
 

@@ -1,7 +1,6 @@
 """Forgeries of groups, files that go home, deadlines, storms and outages."""
 
 from .. import Checker
-from ..base import is_way_back
 from .common import breaks, spoil_value
 
 
@@ -21,10 +20,9 @@ def _fault(record, what):
 def group_parted(record):
     if record.plan["parting"] or record.plan["homes"][1] != record.plan["homes"][0] or Checker(record).crashes:
         raise LookupError
-    if any(map(is_way_back, Checker(record).history)):
-        raise LookupError
-    commits = Checker(record).commits
-    for move in commits[1][1] if commits[0][1] else []:
+    checker = Checker(record)
+    epoch = checker.lasting_moves(1)[1]["epoch"]
+    for move in checker.commits[1][epoch] if checker.lasting_moves(0)[1] else []:
         move["to"] = "elsewhere"
 
 

@@ -128,8 +128,4 @@ def fetch_diaries(job: Driver) -> None:
         homes.restart_agents(job, empty=job.wiped)
         homes.recover(job)
     paths = [job.hosts[home].path(job.lab.directory / f"diary.{rank}") for rank, home in enumerate(job.plan["homes"])]
-    job.note(
-        "diaries",
-        texts=[path.read_bytes().hex() if path.exists() else "" for path in paths],
-        beside=[[other.read_bytes().hex() for other in path.parent.glob(f"{path.name}.ferry-*")] for path in paths],
-    )
+    job.note("diaries", texts=[path.read_bytes().hex() if path.exists() else "" for path in paths])

@@ -47,7 +47,7 @@ def wave_weather(rng: Random) -> dict:
 
 @scenario
 def free_waves(rng: Random) -> dict:
-    """Independent ranks leave in waves, which have no gate"""
+    """Independent ranks leave in waves, and other orders may part them"""
     return _GROUPS | {
         "own_directories": False,
         "parting": "independent",
@@ -58,7 +58,7 @@ def free_waves(rng: Random) -> dict:
 
 @scenario
 def full_waves(rng: Random) -> dict:
-    """Nodes with a large rank for each CPU are drained with no option, so that ferry may choose waves"""
+    """Nodes with a large rank for each CPU are drained with no option, which must take no waves while local files travel"""
     return _GROUPS | {
         "active": 1,
         "cpus": 4,
