@@ -17,4 +17,7 @@ The failing test was nearly always a new one. A whole run takes over half an hou
 A quarter of the visits to a hold point wait, for up to 100 ms. The delay follows from the seed, the point's name and the number of the visit in that process, so it does not depend on other points.
 The scheduler's part of a run cannot be repeated. Agents that ssh starts do not get the seed.
 
+The first version held only the one transfer, as an armed point does, while its event loop ran on. That made an order which no real agent can have: a wave found the booking of its own earlier attempt, whose end was queued behind the hold.
+A delay now stops the whole thread.
+
 Cases that are listed as open bugs count as ordinary ones here, so that a fix can be shaken before the list changes.

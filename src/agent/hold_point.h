@@ -36,8 +36,8 @@
 //   early.staged         while the job runs, with early copies on the list and without their names
 //   early.named          likewise, when they have their names and the list does not say so
 //
-// With FERRY_HOLD_SEED set to any text, a point that is not armed now and then makes a short delay.
-// The delays follow from that text, the point, and how often this process has been there.
+// With FERRY_HOLD_SEED set to any text, a point now and then stops its whole thread briefly, as a
+// lack of CPU would. The delays follow from that text, the point, and the count of its visits.
 #pragma once
 
 #include <fmt/format.h>
@@ -47,7 +47,6 @@
 #include <fstream>
 #include <map>
 #include <mutex>
-#include <optional>
 #include <random>
 #include <thread>
 
@@ -60,14 +59,10 @@ class HoldPoint {
  public:
   explicit HoldPoint(net::Loop& loop) : poll_(loop) {}
 
-  // Returns false, and calls neither function, unless the point is armed or makes a delay.
+  // Returns false, and calls neither function, unless the point is armed.
   bool hold(std::string_view point, const std::function<std::string()>& describe, net::Task go_on) {
     const std::string held = claim(point, describe);
-    if (held.empty()) {
-      const std::optional<Duration> delay = draw_delay(point);
-      if (delay) poll_.after(*delay, std::move(go_on));
-      return delay.has_value();
-    }
+    if (held.empty()) return false;
     poll_.every(timeouts::hold_point_poll_interval, [this, held, go_on] {
       if (is_held(held)) return;
       poll_.after(0s, go_on);
@@ -78,29 +73,30 @@ class HoldPoint {
   // For a worker's thread.
   static void block(std::string_view point, const std::string& parties = "{}") {
     const std::string held = claim(point, [&] { return parties; });
-    if (held.empty()) return std::this_thread::sleep_for(draw_delay(point).value_or(0s));
-    while (is_held(held)) std::this_thread::sleep_for(timeouts::hold_point_poll_interval);
+    while (!held.empty() && is_held(held))
+      std::this_thread::sleep_for(timeouts::hold_point_poll_interval);
   }
 
  private:
-  static std::optional<Duration> draw_delay(std::string_view point) {
+  static Duration draw_delay(std::string_view point) {
     // This gives rare orders of events; no gain in speed. Off, since it lengthens each freeze.
     // `make shake` sets it. See journal/shaking.md.
     static const char* const seed = std::getenv("FERRY_HOLD_SEED");
-    if (seed == nullptr || point.empty()) return std::nullopt;
+    if (seed == nullptr || point.empty()) return 0s;
     static std::mutex mutex;
     static std::map<std::string, unsigned> visits;
     const std::scoped_lock lock(mutex);
     const unsigned visit = visits[std::string(point)]++;
     std::mt19937_64 random(std::hash<std::string>()(fmt::format("{} {} {}", seed, point, visit)));
     constexpr double share_delayed = 0.25;
-    if (!std::bernoulli_distribution(share_delayed)(random)) return std::nullopt;
+    if (!std::bernoulli_distribution(share_delayed)(random)) return 0s;
     const Duration::rep most = timeouts::hold_point_delay_max.count();
     return Duration(std::uniform_int_distribution<Duration::rep>(0, most)(random));
   }
 
   // The path of POINT.held. Empty unless the point is armed.
   static std::string claim(std::string_view point, const std::function<std::string()>& describe) {
+    std::this_thread::sleep_for(draw_delay(point));
     // This lets a fault hit an exact moment; no gain in speed. Off, since a file in that directory
     // can hold a rank frozen for good. Set it only in tests. See journal/fault-testing.md.
     static const char* const directory = std::getenv("FERRY_HOLD_POINTS");

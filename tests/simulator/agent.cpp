@@ -213,6 +213,7 @@ void Agent::end(const JobExit& job_exit) {
   require(binding || std::ranges::all_of(report.ranks, exited_or_in_vote),
           "node {} gives up on the job while it runs ranks", self);
   if (binding || !cluster.any_rank_runs()) cluster.on_job_exit(self, job_exit);
+  moves.on_job_end();
   ended_ = true;
   kill_ranks();
 }

@@ -34,6 +34,7 @@ constexpr std::array must_happen = {"jobs finished",
                                     "commits conceded",
                                     "waves",
                                     "waves: gates held",
+                                    "waves: gates opened by the job's end",
                                     "waves: groups reunited",
                                     "waves: ranks recalled"};
 

@@ -133,8 +133,8 @@ bool Cluster::may_stop() const {
   const auto has_rank = [](const auto& entry) {
     return !entry.second.old_agent->residents.empty();
   };
-  return host_died_ || std::ranges::any_of(replacements_, has_rank) || scenario.in_cooldown() ||
-         std::ranges::any_of(open_moves, [](const auto& entry) {
+  return host_died_ || is_stopped || std::ranges::any_of(replacements_, has_rank) ||
+         scenario.in_cooldown() || std::ranges::any_of(open_moves, [](const auto& entry) {
            const OpenMove& move = entry.second;
            return move.destination_lost && (move.granted || move.witness_lost);
          });

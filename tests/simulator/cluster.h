@@ -13,6 +13,8 @@ struct MoveHeartbeat {
   struct SentRank {
     Process::Image image;
     std::vector<protocol::directory::RankLocation> peers;
+    std::shared_ptr<const std::set<Rank>>
+        gate;  // if it is closed: the group, once for each parting
   };
 
   protocol::move::MoveId move;
@@ -70,9 +72,11 @@ class Cluster {
     bool destination_lost = false;
     bool witness_lost = false;
     std::shared_ptr<GroupFate> group_fate = std::make_shared<GroupFate>();
+    bool returns_to_group = false;  // as its offer of local files would say
   };
   std::map<std::pair<protocol::move::MoveId, Rank>, OpenMove> open_moves;
-  std::set<Rank> gated;    // the ranks whose gates are closed
+  bool is_stopped = false;  // by its user
+  std::function<void(NodeId)> on_gate_closed = [](NodeId) {};
   Instant last_hang_ends;  // when the latest step that never ends is given up
   std::function<void(const OpenMove&)> on_move_step = [](const OpenMove&) {};
   void note_witness_lost(NodeId node);

@@ -26,6 +26,13 @@ void Moves::order(std::optional<std::vector<Rank>> ranks, const move::MoveOption
                                                std::move(ranks), options, stage_.now()));
 }
 
+// A later notice joins the drain that is under way.
+void Moves::give_notice(Duration deadline) {
+  for (const auto& task : tasks_) {
+    if (task->is_drain() && !task->is_ending()) task->amend({.deadline = deadline}, stage_.now());
+  }
+}
+
 void Moves::undrain() {
   if (!std::exchange(on_drained_, nullptr)) return;
   stage_.trace("node {} is opened again", agent_.self);
@@ -47,7 +54,13 @@ drain::NodeState Moves::sample() const {
   drain::NodeState node{.sees_every_rank = agent_.tree.sees_every_rank()};
   for (const auto& [rank, resident] : agent_.residents) {
     if (!resident.report.exited) node.running[rank] = resident.report;
-    if (cluster_.gated.contains(rank)) node.parted.insert(rank);
+    if (is_gated(rank)) node.parted.insert(rank);
+    if (awaits_group(rank)) node.awaiting_group.insert(rank);
+  }
+  for (const auto& [id, move] : incoming_) {
+    for (const Rank rank : move.machine.listed_ranks()) {
+      if (!move.adopted.contains(rank)) node.arriving.insert(rank);
+    }
   }
   for (const auto& [id, move] : outgoing_) {
     for (const auto& [rank, leaving] : move.ranks) {
@@ -114,7 +127,7 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
                   .machine.drop(abort.rank, {abort.reason, abort.retry_policy}, stage_.now());
             },
             [&](drain::CloseGate& close) { close_gate(task, close.ranks); },
-            [&](drain::OpenGate) { open_gate(*task); },
+            [&](drain::OpenGate) { open_gate(gates_.extract(task.get()).mapped()); },
             [&](drain::SendRecall& send) {
               cluster_.post(agent_, send.to, drain::RecallMessage(send.recall));
             },
@@ -186,7 +199,7 @@ void Moves::watch_groups(const Outgoing& transfer) {
   const JobSpec& spec = cluster_.scenario.spec;
   std::map<GroupId, std::shared_ptr<Cluster::GroupFate>> fates;
   for (const auto& [rank, leaving] : transfer.ranks) {
-    if (cluster_.gated.contains(rank)) continue;
+    if (is_gated(rank)) continue;
     auto& fate = fates[group_of(spec, rank)];
     if (!fate) fate = std::make_shared<Cluster::GroupFate>();
     cluster_.open_moves.at({transfer.machine.plan().id, rank}).group_fate = fate;
@@ -317,7 +330,7 @@ void Moves::on_complete(const DrainTask& task, const move::Completion& completio
     if (outcome.ending == move::Ending::planned) ++stage_.tally["moves planned"];
   }
   require(!gates_.contains(&task), "an order ends with its gate closed");
-  answer_recall(task, completion.failure);
+  answer_recall(task, completion);
   if (!task.is_drain() || completion.failure.starts_with(undrained)) return;
   if (completion.failure.empty()) return std::exchange(on_drained_, nullptr)();
   ++stage_.tally["drains failed"];

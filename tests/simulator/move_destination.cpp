@@ -88,6 +88,9 @@ void Moves::book(Incoming& transfer, Rank rank) {
   };
   using enum move::RetryPolicy;
   if (cordon_ != Cordon::open && !awaits_return_of(rank)) return refuse("closed", undrain);
+  const auto open = cluster_.open_moves.find({transfer.machine.plan().id, rank});
+  if (open != cluster_.open_moves.end() && open->second.returns_to_group && !awaits_return_of(rank))
+    return refuse("its group does not wait for it", try_elsewhere);
   if (taken || agent_.residents.contains(rank)) return refuse("busy", try_later);
   if (count_free_slots() == 0 && !transfer.machine.roster().member(rank).oversubscribes) {
     ++stage_.tally["slots refused"];
@@ -119,6 +122,7 @@ void Moves::run(Incoming& transfer, Rank rank) {
   transfer.booked.erase(rank);
   transfer.adopted.insert(rank);
   agent_.residents[rank].report = {rank, epoch, 0, RankStage::initialized};
+  if (sent.gate) take_gated_rank(rank, transfer.machine.plan().source, sent.gate);
   agent_.on_rank_change(rank);
   agent_.resume(rank);
   agent_.link_broker.router.arrived(rank, epoch, sent.peers, stage_.now());

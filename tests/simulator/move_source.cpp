@@ -191,7 +191,9 @@ void Moves::copy(Outgoing& transfer, Rank rank) {
 
 void Moves::seal(Outgoing& transfer, Rank rank) {
   transfer.heartbeat->ranks.insert(
-      {rank, {*transfer.ranks.at(rank).image, agent_.link_broker.router.known_peers(rank)}});
+      {rank,
+       {*transfer.ranks.at(rank).image, agent_.link_broker.router.known_peers(rank),
+        is_gated(rank) ? closed_gates_.at(rank) : nullptr}});
   beat(transfer.machine.plan().id, false);
 }
 
@@ -220,6 +222,7 @@ void Moves::kill_source_copy(Outgoing& transfer, Rank rank) {
   agent_.tree.handed_over({rank, location, transfer.machine.move().destination_agent()},
                           stage_.now());
   agent_.residents.erase(rank);
+  closed_gates_.erase(rank);
   agent_.on_rank_change(rank);
   agent_.link_broker.router.departed({rank, location}, stage_.now());
 }

@@ -48,7 +48,7 @@ Moves::Moves(Agent& agent)
 void Moves::start(Rank rank, NodeId destination, std::optional<NodeId> witness) {
   const RankReport& report = agent_.residents.at(rank).report;
   if (destination == agent_.self || is_leaving(rank) || agent_.has_ended()) return;
-  if (cluster_.gated.contains(rank)) return;
+  if (is_gated(rank)) return;
   if (report.stage == RankStage::started || cluster_.process(rank).exited()) return;
 
   move::Source::Plan plan{{}, agent_.self, destination};
@@ -73,6 +73,7 @@ Moves::Outgoing& Moves::launch(move::Source::Plan plan, std::vector<transfer::Me
     require(!is_leaving(rank), "invariant 2: rank {} is moved twice at once", rank);
     stage_.trace("rank {} is to move from node {} to node {}", rank, agent_.self, plan.destination);
     cluster_.open_moves[{plan.id, rank}] = {agent_.self, plan.destination, plan.witnesses};
+    cluster_.open_moves[{plan.id, rank}].returns_to_group = awaits_group(rank);
     transfer.ranks[rank];
   }
   return transfer;
@@ -175,6 +176,7 @@ bool Moves::act() {
     return false;
   }
   std::size_t deeds = 0;
+  advance_partings();
   for (const auto& task : tasks_) {
     const protocol::drain::NodeState node = sample();
     if (task->wants_pace(node)) task->on_pace(sample_pace());

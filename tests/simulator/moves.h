@@ -26,6 +26,8 @@ class Moves {
   void drain(const protocol::move::MoveOptions& options, Task done);
   std::function<void(const protocol::move::Completion&)> on_drain_failed = [](const auto&) {};
   bool has_orders() const { return !tasks_.empty(); }
+  void give_notice(Duration deadline);
+  void on_job_end();
   void undrain();  // unless the drain is over
   void on_tree_retired() { handover_.on_left_tree(); }
 
@@ -49,6 +51,7 @@ class Moves {
   using Source = protocol::transfer::Source;
   using Destination = protocol::transfer::Destination;
   using DrainTask = protocol::drain::DrainTask;
+  using Gate = std::shared_ptr<const std::set<Rank>>;  // as in MoveHeartbeat
   using MoveId = protocol::move::MoveId;
 
   static constexpr const char* undrained = "undrained";
@@ -113,9 +116,14 @@ class Moves {
 
   // waves.cpp
   void close_gate(const std::shared_ptr<DrainTask>& task, const std::vector<Rank>& ranks);
-  void open_gate(const DrainTask& task);
+  void open_gate(const Gate& gate);
+  void check_group_is_whole(const Gate& gate) const;
+  void take_gated_rank(Rank rank, NodeId source, const Gate& gate);
+  void advance_partings();
+  bool is_gated(Rank rank) const { return closed_gates_.contains(rank); }
+  bool awaits_group(Rank rank) const;
   void recall(NodeId from, const protocol::drain::Recall& recall);
-  void answer_recall(const DrainTask& task, const std::string& failure);
+  void answer_recall(const DrainTask& task, const protocol::move::Completion& completion);
   bool awaits_return_of(Rank rank) const;
   void check_wave_freezes_alone(const Outgoing& wave) const;
 
@@ -163,8 +171,11 @@ class Moves {
   protocol::Cordon cordon_ = protocol::Cordon::open;
   std::vector<std::shared_ptr<DrainTask>> tasks_;
   std::vector<HarmedRank> harmed_by_twins_;  // and the orders whose attempts they have failed
-  std::set<Rank> stuck_in_drain_;  // its last attempt failed, and not for something that passes
-  std::map<const DrainTask*, std::vector<Rank>> gates_;  // that each task has closed
+  std::set<Rank> stuck_in_drain_;      // its last attempt failed, and not for something that passes
+  std::map<Rank, Gate> closed_gates_;  // of the ranks that are here
+  std::map<const DrainTask*, Gate> gates_;                           // that each task has closed
+  std::vector<std::pair<Gate, protocol::drain::Parting>> arrivals_;  // of groups that come in waves
+  bool has_job_ended_ = false;
   std::map<NodeId, std::pair<const DrainTask*, protocol::drain::Recall>> recalls_;  // by caller
   protocol::drain::Handover handover_;
   std::shared_ptr<bool> sending_exited_rank_;  // null unless it is

@@ -7,6 +7,7 @@ namespace ferry::simulator {
 Nemesis::Nemesis(Cluster& cluster)
     : cluster_(cluster), stage_(cluster.stage), dice_(cluster.stage.dice) {
   cluster.on_move_step = [this](const Cluster::OpenMove& move) { aim_at(move); };
+  cluster.on_gate_closed = [this](NodeId node) { disturb_waves(node); };
   for (const Duration episode : cluster.scenario.episodes) {
     stage_.scheduler.after(episode, [this] {
       for (int count = dice_.one_of({1, 1, 2, 4}); count > 0; --count) {
@@ -95,6 +96,19 @@ void Nemesis::switch_off(NodeId node) {
 NodeId Nemesis::choose_destination() {
   const NodeId node = any_node();
   return cluster_.agent(node) != nullptr ? node : any_node();
+}
+
+void Nemesis::disturb_waves(NodeId node) {
+  if (!dice_.percent(30)) return;
+  soon(dice_.one_of<Duration>({20ms, 2s}), [this, node, stops = dice_.percent(50)] {
+    Agent* const agent = cluster_.agent(node);
+    if (agent == nullptr) return;
+    agent->later(0s, [=, this] {
+      if (!stops) return agent->moves.give_notice(dice_.span(1ms, 10s));
+      cluster_.is_stopped = true;
+      agent->stop_job("its user has stopped it");
+    });
+  });
 }
 
 void Nemesis::aim_at(const Cluster::OpenMove& move) {

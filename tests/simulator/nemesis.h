@@ -19,6 +19,7 @@ class Nemesis {
   void switch_off(NodeId node);
   NodeId choose_destination();
 
+  void disturb_waves(NodeId node);
   void aim_at(const Cluster::OpenMove& move);
   void strike(NodeId victim, NodeId other);
   void cut(NodeId from, NodeId to, Duration duration);

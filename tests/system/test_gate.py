@@ -1,6 +1,8 @@
 """Ranks that try to see that a drain in waves has parted them. Each node has a disk of its own."""
 
+import re
 import signal
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -11,6 +13,7 @@ from harness.processes import send_signal
 
 RANKS = 4
 FIRST_TO_LEAVE = RANKS - 1
+FILE_CLOCK_TICK = 0.02
 
 
 class Mates:
@@ -196,10 +199,9 @@ def test_a_signal_waits_until_its_thread_has_left_the_librarys_lock(ferry, names
 
 def test_without_the_gate_the_same_ranks_see_their_parting(ferry, namespaces):
     mates = Mates(ferry)
-    drain = mates.part("host0", "host1", *PARTED)
+    mates.job.ferry("move", FIRST_TO_LEAVE, "--to", "host1", *PARTED).ok()
     mates.use_local_files(0, FIRST_TO_LEAVE)
     wait_until(lambda: "AssertionError" in mates.job.stderr, "the reader to miss the file")
-    mates.go_on(drain)
     assert mates.job.wait().status != 0
 
 
@@ -231,7 +233,7 @@ def test_a_rank_that_comes_back_finds_its_mates_files_and_they_find_its_log(ferr
 
 
 @pytest.mark.parametrize("victim", ["host0", "host1"])
-def test_no_held_call_is_made_and_no_rank_stays_when_an_agent_dies(ferry, namespaces, victim):
+def test_no_held_call_is_made_before_the_jobs_end_and_no_rank_stays_when_an_agent_dies(ferry, namespaces, victim):
     mates = Mates(ferry, "--node-timeout", 10)
     mates.part("host0", "host1")
     mates.use_local_files(0, FIRST_TO_LEAVE)
@@ -240,4 +242,47 @@ def test_no_held_call_is_made_and_no_rank_stays_when_an_agent_dies(ferry, namesp
     mates.hosts.holds.release("source.flush")
     assert mates.job.wait().status == 125
     wait_until(lambda: not mates.hosts.guests(), "all but the agents to end")
-    assert "note" not in mates.hosts.shell("host0", "ls").split()
+    if "note" in mates.hosts.shell("host0", "ls").split():
+        ended = re.search(r"(\S+) host0\S* warning: drain: the job is ending", mates.log())[1]
+        made = float(mates.hosts.shell("host0", "stat -c %.3Y note"))
+        assert made > datetime.fromisoformat(ended).timestamp() - FILE_CLOCK_TICK
+
+
+SAVE_AT_SIGTERM = """
+import signal
+def save(*_):
+    with open(f"restart.{rank}", "w") as restart: restart.write("saved")
+    time.sleep(9)
+signal.signal(signal.SIGTERM, save)"""
+
+
+def test_ranks_on_both_nodes_save_their_state_when_the_job_is_stopped(ferry, namespaces):
+    mates = Mates(ferry, program="in_step.py")
+    mates.run_in_all(SAVE_AT_SIGTERM + "\nprint('waits', flush=True); time.sleep(999)")
+    mates.job.wait_for_output("waits", RANKS)
+    mates.part("host0", "host1")
+    stop = ferry.spawn(FERRY, "stop", inside=mates.hosts.network.inside("head"))
+    wait_until(lambda: "drain: the job is ending" in mates.log(), "the stop to arrive")
+    mates.hosts.holds.release("source.flush")
+    stop.wait().ok()
+    assert mates.job.wait().status == 143
+    assert mates.hosts.shell("host0", "cat restart.?") == "saved" * RANKS
+
+
+# A pipe in packet mode passes the gate, and refuses every move.
+MAKE_OBSTACLE = "pipe = os.pipe2(os.O_DIRECT)"
+
+
+def test_the_rest_follows_after_the_way_back_has_failed_too(ferry, namespaces):
+    mates = Mates(ferry, program="in_step.py")
+    drain = mates.part("host0", "host1")
+    mates.run_in_all(MAKE_OBSTACLE)
+    mates.wait_for_steps()
+    mates.hosts.holds.release("source.flush")
+    mates.job.wait_for(lambda: "the way back has failed" in mates.log(), "both ways to fail")
+    mates.run_in_all(f"if rank != {FIRST_TO_LEAVE}: os.close(pipe[0]); os.close(pipe[1])")
+    drain.wait().ok()
+    assert mates.nodes() == ["host1"] * RANKS
+    mates.run_in_all("sys.exit()")
+    mates.job.wait().ok()
+    assert len({mates.hosts.shell("host0", f"cat log.{rank}") for rank in range(RANKS)}) == 1

@@ -45,7 +45,7 @@ void EarlyRounds::note_stores(const Stores& stores) {
 
 std::optional<FirstNode> EarlyRounds::home_of(const Root& root) const {
   const auto store = root.store.lock();
-  if (!store) return std::nullopt;
+  if (!store || store->is_parted()) return std::nullopt;
   const image::local::StoredRoot& stored = store->roots()[root.index];
   if (!roots_.contains(stored.directory) ||
       (stored.record.was_unused && store->is_still_empty(stored)))

@@ -36,6 +36,21 @@ void DrainDriver::cancel(const std::string& reason) {
   move_context_.on_change();
 }
 
+void DrainDriver::on_job_end() {
+  machine_.on_job_end();
+  run();
+  move_context_.on_change();
+}
+
+void DrainDriver::serve_recall(NodeId caller, const drain::Recall& recall, net::Task on_end) {
+  machine_.serve_recall(recall);
+  answer_recall_ = [=, this](const move::Completion& end) {
+    on_end();
+    const drain::RecallMessage answer = drain::RecallEnded{recall.ranks, end.failure, end.outcomes};
+    move_context_.context.mesh.send(caller, net::Topic::recall, answer);
+  };
+}
+
 bool DrainDriver::has_got_far() const {
   std::uint64_t sent_bytes = 0;
   std::uint64_t memory_bytes = 0;
@@ -111,8 +126,10 @@ drain::NodeState DrainDriver::sample() const {
   for (const protocol::RankReport& report : move_context_.ranks.reports()) {
     if (!report.exited) node.running[report.rank] = report;
     if (move_context_.gates.is_closed(report.rank)) node.parted.insert(report.rank);
+    if (move_context_.partings.awaits_group(report.rank)) node.awaiting_group.insert(report.rank);
     node.has_exited_ranks |= report.exited;
   }
+  node.arriving = move_context_.arriving_ranks();
   node.is_rolled = move_context_.is_rolled;
   for (const auto& [rank, transfer] : move_context_.leaving)
     node.leaving[rank] = transfer->state_of(rank);
@@ -249,7 +266,7 @@ void DrainDriver::act(const drain::CloseGate& close) {
   needless_copy_ = cargo.describe_copy(home::StoreStage::obsolete);
   const auto on_closed = [=, this, alive = std::weak_ptr(alive_),
                           files = cargo.files()](const Result<>& closed) {
-    if (alive.expired()) return;
+    if (alive.expired() || machine_.cancelled()) return;
     if (!closed) return answer(closed.error().message);
     if (std::ranges::any_of(gated_, std::bind_front(&Gates::is_holding, &move_context_.gates))) {
       move_context_.partings.end(gated_);
@@ -307,6 +324,7 @@ void DrainDriver::act(const drain::Complete& complete) {
     move_context_.tree.record(Note{Note::Kind::drain_failed, complete.summary, unheard});
   }
   for (const OnEnd& on_end : listeners_) on_end(complete.summary);
+  if (answer_recall_) answer_recall_({complete.summary, complete.completion.outcomes});
 }
 
 }  // namespace ferry::agent

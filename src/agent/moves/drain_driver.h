@@ -25,6 +25,8 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   void add_listener(OnEnd on_end) { listeners_.push_back(std::move(on_end)); }
   void amend(const move::MoveOptions& options);
   void cancel(const std::string& reason);
+  void on_job_end();
+  void serve_recall(NodeId caller, const drain::Recall& recall, net::Task on_end);
   void on_cluster_view(const move::ClusterView& cluster_view);
   void on_recall_ended(NodeId from, const drain::RecallEnded& answer);
   void on_gate_held();
@@ -76,6 +78,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   std::optional<ExitedFilesTrial> trial_;  // takes its place in a dry run
   std::vector<std::shared_ptr<Client>> clients_;
   std::vector<OnEnd> listeners_;
+  std::function<void(const move::Completion&)> answer_recall_;
   std::string why_late_;  // as in move::Progress
   std::list<OutgoingTransfer> transfers_;
   std::vector<Rank> gated_;                   // by the last CloseGate

@@ -52,7 +52,8 @@ struct MoveContext {
   bool is_doomed = false;  // it has had a deadline or has failed its health check, until it opens
   HostDuty duty;
   std::function<bool(Rank)> awaits_return_of;  // as in DrainTask, for any order
-  bool ended = false;                          // the job is ending
+  std::function<std::set<Rank>()> arriving_ranks;
+  bool ended = false;  // the job is ending
   std::uint64_t voter_ids_issued = 0;
   std::uint64_t placements_asked = 0;
   std::uint64_t placements_taken = 0;  // the highest of those whose answer has been acted on

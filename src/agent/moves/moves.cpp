@@ -48,6 +48,13 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
     return std::ranges::any_of(
         tasks_, [rank](const DrainDriver& task) { return task.machine().awaits_return_of(rank); });
   };
+  move_context_.arriving_ranks = [this] {
+    std::set<Rank> arriving;
+    for (const auto& [id, incoming] : incoming_) {
+      for (const protocol::MoveReport& report : incoming.reports()) arriving.insert(report.rank);
+    }
+    return arriving;
+  };
   commands.subscribe<move::Order>(
       net::Topic::drain, [this](Caller caller, const auto& order) { execute(caller, order); });
 }
@@ -56,6 +63,7 @@ void Moves::advance() {
   std::erase_if(incoming_, [](const auto& entry) { return entry.second.finished(); });
   exited_rank_receivers_.remove_if(
       [](const ExitedRankReceiver& receiver) { return receiver.finished(); });
+  move_context_.partings.advance();
   tasks_.remove_if([](DrainDriver& task) { return task.advance(); });
   if (std::ranges::none_of(tasks_, &DrainDriver::cancelled)) {
     for (net::Task& done : std::exchange(on_cancelled_, {}))
@@ -101,8 +109,9 @@ bool Moves::is_busy() const {
 
 void Moves::end() {
   move_context_.ended = true;
-  for (DrainDriver& task : tasks_) task.cancel("the job is ending");
-  for (auto& [id, incoming] : incoming_) incoming.abort({"the job is ending"});
+  for (DrainDriver& task : tasks_) task.on_job_end();
+  for (auto& [id, incoming] : incoming_) incoming.abort({move::job_is_ending});
+  move_context_.partings.on_job_end();
 }
 
 void Moves::rescue_output() {
@@ -207,7 +216,7 @@ void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
 void Moves::on_rank_change(Rank rank) {
   local_survey_.start();
   seals_.on_rank_change();
-  move_context_.partings.on_rank_change();
+  move_context_.partings.advance();
   move_context_.on_change();
   if (move_context_.leaving.contains(rank))
     move_context_.leaving.at(rank)->find(rank)->work().check_unchanged();

@@ -96,6 +96,7 @@ class Moves {
                       bool unasked = false);
   void note_deadline(Duration deadline);
   move::MoveOptions with_deadline_of_node(move::MoveOptions options) const;
+  move::MoveOptions with_method_of_job(move::MoveOptions options) const;
   DrainDriver* find_drain();  // that is under way
   DrainDriver& drain(const move::MoveOptions& move_options, bool unasked);
   DrainDriver& drain_for(Party party, const move::MoveOptions& move_options, bool unasked);

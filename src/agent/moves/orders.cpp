@@ -113,23 +113,26 @@ void Moves::move_unasked(const std::vector<Rank>& ranks, const move::MoveOptions
                          DrainDriver::OnEnd on_end) {
   const std::string objection = find_objection(move::MoveOrder{ranks, move_options});
   if (!objection.empty()) return on_end(objection);
-  tasks_.emplace_back(move_context_, handover_, ranks, with_deadline_of_node(move_options))
+  tasks_
+      .emplace_back(move_context_, handover_, ranks,
+                    with_deadline_of_node(with_method_of_job(move_options)))
       .add_listener(std::move(on_end));
   move_context_.on_change();
 }
 
 void Moves::receive(NodeId from, const drain::Recall& recall) {
-  if (!recalling_.insert(from).second) return;
+  const move::MoveOptions options = recall.options_for(from);
+  if (!find_objection(move::MoveOrder{{}, options}).empty() || !recalling_.insert(from).second)
+    return;
   const auto epoch_here = [this](Rank rank) {
     return move_context_.hosts(rank) ? std::optional(move_context_.ranks.find(rank)->epoch)
                                      : std::nullopt;
   };
-  const auto tell = [this, from, recall](const std::string& failure) {
-    recalling_.erase(from);
-    const drain::RecallMessage answer = drain::RecallEnded{recall.ranks, failure};
-    move_context_.context.mesh.send(from, net::Topic::recall, answer);
-  };
-  move_unasked(recall.ranks_to_move(epoch_here), recall.options_for(from), tell);
+  tasks_
+      .emplace_back(move_context_, handover_, recall.ranks_to_move(epoch_here),
+                    with_deadline_of_node(options))
+      .serve_recall(from, recall, [this, from] { recalling_.erase(from); });
+  move_context_.on_change();
 }
 
 void Moves::receive(NodeId from, const drain::RecallEnded& answer) {
@@ -163,6 +166,12 @@ move::MoveOptions Moves::with_deadline_of_node(move::MoveOptions options) const 
   return options;
 }
 
+move::MoveOptions Moves::with_method_of_job(move::MoveOptions options) const {
+  if (options.method == move::Method::automatic)
+    options.method = move_context_.context.spec.auto_drain_config.method;
+  return options;
+}
+
 DrainDriver* Moves::find_drain() {
   const auto task = std::ranges::find_if(
       tasks_, [](const DrainDriver& known) { return known.is_drain() && !known.cancelled(); });
@@ -170,7 +179,11 @@ DrainDriver* Moves::find_drain() {
 }
 
 DrainDriver& Moves::drain_for(Party party, const move::MoveOptions& move_options, bool unasked) {
-  DrainDriver& task = drain(move_options, unasked);
+  constexpr std::array by_ferry{Holder::slowness, Holder::health, Holder::scheduler,
+                                Holder::sigterm};
+  const bool has_no_method = std::ranges::count(by_ferry, party.holder) > 0 && !find_drain();
+  DrainDriver& task =
+      drain(has_no_method ? with_method_of_job(move_options) : move_options, unasked);
   parties_of_drain_[party.holder] = party;
   return task;
 }

@@ -2,10 +2,12 @@
 
 #include "base/hostlist.h"
 #include "base/log.h"
+#include "base/overloaded.h"
 #include "base/timeouts/moves.h"
-#include "protocol/drain/recall.h"
 
 namespace ferry::agent {
+
+using protocol::drain::Parting;
 
 Partings::Partings(Context& context, Ranks& ranks, Tree& tree, Gates& gates,
                    std::function<bool(Rank)> is_leaving)
@@ -52,66 +54,94 @@ void Partings::on_arrived(Rank rank, NodeId source, std::shared_ptr<image::Local
   if (!copy) return departures_.contains(rank) ? void() : gates_.open(rank);
   if (std::ranges::count(arrivals_, copy, &Arrival::copy) == 0) {
     const image::local::PartedCopy parted = copy->parted().value();
-    Arrival& arrival = arrivals_.emplace_back(source, std::move(copy));
-    for (const image::local::PartedRank& each : parted.ranks) arrival.group.insert(each.rank);
+    std::set<Rank> group;
+    for (const image::local::PartedRank& each : parted.ranks) group.insert(each.rank);
+    arrivals_.emplace_back(Parting::at_destination(context_.self, source, std::move(group)),
+                           std::move(copy), ranks_.process(rank)->store());
     timer_.every(timeouts::drain_tick, [this] {
-      report_holds();
       look_for_exits();
-      on_rank_change();
+      note_holds();
     });
   }
-  on_rank_change();
-  gates_.await_hold(rank, [this] { report_holds(); });
+  advance();
+  gates_.await_hold(rank, [this] { note_holds(); });
 }
 
-void Partings::on_rank_change() {
-  arrivals_.remove_if([this](const Arrival& arrival) { return is_over(arrival); });
+// A rank that is in its commit may still arrive.
+void Partings::on_job_end() {
+  has_job_ended_ = true;
+  advance();
+}
+
+void Partings::advance() {
+  for (Arrival& arrival : arrivals_) advance(arrival);
+  arrivals_.remove_if(
+      [](const Arrival& arrival) { return arrival.parting.state() == Parting::State::over; });
   if (arrivals_.empty()) timer_.cancel();
 }
 
-bool Partings::runs_here(Rank rank) const {
-  const auto report = ranks_.find(rank);
-  return report && !report->exited;
-}
-
-// Opens the gates if the group is whole here.
-bool Partings::is_over(const Arrival& arrival) {
-  const std::set<Rank>& group = arrival.group;
-  if (std::ranges::none_of(group, [this](Rank rank) { return runs_here(rank); })) return true;
-  const auto stays_here = [this](Rank rank) { return ranks_.find(rank) && !is_leaving_(rank); };
-  if (!std::ranges::all_of(group, stays_here)) return false;
-  log_info("ranks {}: the group is whole, and its gates open",
-           compress_ranges(std::vector(group.begin(), group.end())));
-  for (const Rank rank : group) gates_.open(rank);
-  return true;
-}
-
-void Partings::report_holds() {
+void Partings::advance(Arrival& arrival) {
   using namespace protocol::drain;
-  for (const Arrival& arrival : arrivals_) {
-    if (std::ranges::any_of(arrival.group, [this](Rank rank) { return gates_.is_holding(rank); }))
-      context_.mesh.send(arrival.source, net::Topic::recall, RecallMessage(GateHeld{}));
+  Parting& parting = arrival.parting;
+  if (has_job_ended_) parting.on_job_end();
+  parting.advance(view_of(parting.group()), Clock::now());
+  const auto open = [&](OpenGate) {
+    const std::vector group(parting.group().begin(), parting.group().end());
+    log_info("ranks {}: {}, and its gates open", compress_ranges(group),
+             has_job_ended_ ? "the group's job is ending" : "the group is whole");
+    for (const Rank rank : group) gates_.open(rank);
+  };
+  const auto report = [this](Parting::ReportHold hold) {
+    context_.mesh.send(hold.to, net::Topic::recall, RecallMessage(GateHeld{}));
+  };
+  for (const Parting::Action& action : parting.take_actions())
+    std::visit(Overloaded{open, report, [](const auto&) {}}, action);  // the rest are the source's
+  if (arrival.store) arrival.store->set_parted(parting.state() != Parting::State::over);
+}
+
+Parting::View Partings::view_of(const std::set<Rank>& group) const {
+  Parting::View view;
+  for (const Rank rank : group) {
+    const auto report = ranks_.find(rank);
+    if (report && report->exited) view.exited.insert(rank);
+    if (report && !report->exited) view.running[rank] = report->epoch;
+    if (is_leaving_(rank)) view.leaving.insert(rank);
   }
+  return view;
+}
+
+void Partings::note_holds() {
+  const auto is_holding = [this](Rank rank) { return gates_.is_holding(rank); };
+  for (Arrival& arrival : arrivals_) {
+    if (std::ranges::any_of(arrival.parting.group(), is_holding)) arrival.parting.on_held();
+  }
+  advance();
 }
 
 // The gate holds an exit, but not a signal that kills. The lowest rank leaves last.
 void Partings::look_for_exits() {
   for (const Arrival& arrival : arrivals_) {
+    const std::set<Rank>& group = arrival.parting.group();
     const auto absent =
-        std::ranges::find_if(arrival.group, [this](Rank rank) { return !ranks_.find(rank); });
-    if (absent == arrival.group.end()) continue;
+        std::ranges::find_if(group, [this](Rank rank) { return !ranks_.find(rank); });
+    if (absent == group.end()) continue;
     tree_.locate(*absent, [this, rank = *absent,
                            alive = lifetime_.watch()](const Tree::RankPosition& found) {
       if (alive.has_ended() || !found.exited) return;
-      for (Arrival& each : arrivals_) each.group.erase(rank);
+      for (Arrival& each : arrivals_) each.parting.on_exited_elsewhere(rank);
     });
   }
 }
 
-std::optional<image::local::PartedCopy> Partings::copy_of(Rank rank) const {
+const Partings::Arrival* Partings::find_arrival(Rank rank) const {
   const auto found = std::ranges::find_if(
-      arrivals_, [rank](const Arrival& arrival) { return arrival.group.contains(rank); });
-  return found != arrivals_.end() ? found->copy->parted() : std::nullopt;
+      arrivals_, [rank](const Arrival& arrival) { return arrival.parting.group().contains(rank); });
+  return found != arrivals_.end() ? &*found : nullptr;
+}
+
+std::optional<image::local::PartedCopy> Partings::copy_of(Rank rank) const {
+  const Arrival* const arrival = find_arrival(rank);
+  return arrival != nullptr ? arrival->copy->parted() : std::nullopt;
 }
 
 }  // namespace ferry::agent

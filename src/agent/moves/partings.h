@@ -1,8 +1,7 @@
 // The groups that waves have parted between this node and another, behind their gates.
 //
-// At the source a drain says when a parting begins and ends. The destination learns of it from the
-// first rank that arrives, and opens the gates by itself once the group is whole, since the source
-// may be gone by then.
+// At the source a drain runs the drain::Parting, and says when it begins and ends. The destination
+// learns of it from the first rank that arrives, and runs its own here.
 #pragma once
 
 #include <list>
@@ -12,6 +11,7 @@
 #include "agent/tree/tree.h"
 #include "image/destination/local_copy.h"
 #include "image/source/local_files.h"
+#include "protocol/drain/parting.h"
 
 namespace ferry::agent {
 
@@ -28,19 +28,22 @@ class Partings {
 
   // At the destination.
   void on_arrived(Rank rank, NodeId source, std::shared_ptr<image::LocalCopy> copy);
-  void on_rank_change();
+  void advance();  // whenever a rank has come, gone or exited, or its move has ended
+  void on_job_end();
+  bool awaits_group(Rank rank) const { return find_arrival(rank) != nullptr; }
   std::optional<image::local::PartedCopy> copy_of(Rank rank) const;  // if it waits for its group
 
  private:
   struct Arrival {
-    NodeId source = 0;
+    protocol::drain::Parting parting;
     std::shared_ptr<image::LocalCopy> copy;
-    std::set<Rank> group;  // without those that are known to have exited
+    StorePtr store;  // null if no files have travelled
   };
 
-  bool runs_here(Rank rank) const;
-  bool is_over(const Arrival& arrival);
-  void report_holds();
+  const Arrival* find_arrival(Rank rank) const;
+  protocol::drain::Parting::View view_of(const std::set<Rank>& group) const;
+  void advance(Arrival& arrival);
+  void note_holds();
   void look_for_exits();
 
   Context& context_;
@@ -50,6 +53,7 @@ class Partings {
   const std::function<bool(Rank)> is_leaving_;
   std::map<Rank, std::shared_ptr<image::LocalFiles>> departures_;
   std::list<Arrival> arrivals_;
+  bool has_job_ended_ = false;
   net::Timer timer_;  // runs while there are arrivals
   Lifetime lifetime_;
 };

@@ -24,7 +24,7 @@ void add_known_obstacle(move::Outcome& outcome, const NodeState& node) {
 void DrainTask::complete_if_due(const NodeState& node, Instant now) {
   if (cancelled()) return complete(node);
   obstacle_ = find_obstacle(node, now);
-  if (obstacle_.empty() && begins_recall(node, now)) obstacle_ = find_obstacle(node, now);
+  if (obstacle_.empty() && begins_recall(node)) obstacle_ = find_obstacle(node, now);
   if (!obstacle_.empty()) return;
   const bool tries_handover =
       options_.dry_run && !ranks_ && node.has_exited_ranks && find_failure(node).empty();
@@ -45,9 +45,9 @@ void DrainTask::on_handover_failed(std::string failure, const NodeState& node) {
 // What the task still waits for, apart from the handover. It has no move under way.
 std::string DrainTask::find_obstacle(const NodeState& node, Instant now) const {
   if (request_) return "the root of the job to answer";
-  if (parting_ && parting_->next_recall) return "the ranks that have left to come back";
+  if (parting_ && parting_->is_on_way_back()) return "the ranks that have left to come back";
   for (const Rank rank : remaining(node)) {
-    if (node.parted.contains(rank) && !is_gated() && !Recall::has_given(options_))
+    if (is_parted_by_other_order(rank, node))
       return fmt::format("the other ranks of the group of rank {}", rank);
     if (node.leaving.contains(rank)) return fmt::format("another move of rank {}", rank);
     if (attempts_.contains(rank) && attempts_.at(rank).postponed)

@@ -154,6 +154,7 @@ void DrainTask::confirm_lateness(const NodeState& node, Instant now) {
   if (now < signal_due_ || std::exchange(has_signalled_, true)) return;
   actions_.emplace_back(WarnOfLateness{describe_lateness(seconds, seconds_left),
                                        spec_.auto_drain_config.late_signal});
+  turn_back_for_signal(node);
 }
 
 // The job may rewrite the files that go ahead, and the freeze would then send them again.

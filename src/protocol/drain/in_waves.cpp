@@ -4,7 +4,6 @@
 #include "base/overloaded.h"
 #include "base/timeouts/moves.h"
 #include "protocol/drain/task.h"
-#include "protocol/group.h"
 
 namespace ferry::protocol::drain {
 namespace {
@@ -26,6 +25,10 @@ Waves::Stage stage_of(const NodeState::Move& move) {
   if (move.can_freeze) return sent;
   if (move.precopying) return sending;
   return move.awaits_method ? prepared : preparing;
+}
+
+bool is_frozen(Rank rank, const NodeState& node) {
+  return node.leaving.contains(rank) && node.leaving.at(rank).flushed;
 }
 
 }  // namespace
@@ -85,11 +88,11 @@ bool DrainTask::tries_waves(const NodeState& node, Instant now) {
     first_.reset();
     return false;
   }
-  parting_ = {.destination = node.leaving.at(moving_.front()).destination};
+  parting_ = Parting::at_source(
+      self_, node.leaving.at(moving_.front()).destination, {moving_.begin(), moving_.end()},
+      {.accepted = options_.accepted, .is_gated = takes_local_files(node)});
   waves_.emplace(weigh_units(node), expected_link_rate(node), is_forced);
-  if (!needs_gate(node)) return true;
-  parting_->gate = Parting::Gate::closing;
-  actions_.emplace_back(CloseGate{moving_, is_forced});
+  if (is_gated()) actions_.emplace_back(CloseGate{moving_, is_forced});
   return true;
 }
 
@@ -116,7 +119,7 @@ std::string DrainTask::rule_out_waves(const NodeState& node, Instant now) const 
   const auto is_of_first_group = [&](Rank rank) {
     return spec_.first_nodes.at(rank) == spec_.first_nodes.at(moving_.front());
   };
-  if (needs_gate(node) && !std::ranges::all_of(moving_, is_of_first_group))
+  if (takes_local_files(node) && !std::ranges::all_of(moving_, is_of_first_group))
     return "the ranks began on several nodes";
   const Duration needed =
       copies_in_time_for_waves * cargo_of(node).copy_time(expected_link_rate(node));
@@ -124,12 +127,8 @@ std::string DrainTask::rule_out_waves(const NodeState& node, Instant now) const 
   return now + needed >= due_ ? "the timeout is near" : "";
 }
 
-// Without a gate each wave takes a copy of the local files of its own.
-bool DrainTask::needs_gate(const NodeState& node) const {
-  return !spec_.independent_ranks && !may_part_groups(spec_, options_.accepted) &&
-         takes_local_files(node);
-}
-
+// Such ranks go behind a gate even if they are independent. Without one, each wave would leave a
+// copy of all the files on the destination's disk.
 bool DrainTask::takes_local_files(const NodeState& node) const {
   return std::ranges::any_of(moving_,
                              [&](Rank rank) { return node.leaving.at(rank).needs_local_files; });
@@ -137,19 +136,19 @@ bool DrainTask::takes_local_files(const NodeState& node) const {
 
 // The first transfer still has all its ranks, and so can go on.
 void DrainTask::on_gate_closed(const std::string& failure) {
-  if (!parting_ || parting_->gate != Parting::Gate::closing) return;
-  parting_->gate = failure.empty() ? Parting::Gate::closed : Parting::Gate::none;
+  if (!parting_) return;
+  parting_->on_gate_closed(failure.empty());
   if (failure.empty()) return;
   log(LogLevel::info, "no waves: {}", failure);
   if (options_.method == move::Method::waves) waves_warning_ = "no waves: " + failure;
   has_tried_waves_ = true;
   waves_.reset();
   first_.reset();
-  end_parting(true);
+  serve_parting();
 }
 
 void DrainTask::advance_waves(const NodeState& node, Instant now) {
-  if (parting_->gate == Parting::Gate::closing) return;
+  if (parting_->state() == Parting::State::closing) return;
   if (!std::exchange(has_tried_waves_, true)) {
     in_waves_ = {moving_.begin(), moving_.end()};
     common_stalls_.go_on_alone();
@@ -187,7 +186,7 @@ Waves::Input DrainTask::describe_waves(const NodeState& node, Instant now) const
   Waves::Input input{.free_cpus = node.cpus - std::min(node.cpus, running),
                      .reason_to_hurry = find_reason_to_hurry(node, now)};
   for (const auto& [rank, placed] : first_->ranks) {
-    if (parting_->ahead.contains(rank)) continue;
+    if (parting_->is_ahead(rank)) continue;
     Waves::RankState& state = input.ranks[rank];
     if (in_waves_.contains(rank))
       state = {stage_of(node.leaving.at(rank)), node.leaving.at(rank).precopy};
@@ -197,7 +196,7 @@ Waves::Input DrainTask::describe_waves(const NodeState& node, Instant now) const
 
 std::string DrainTask::find_reason_to_hurry(const NodeState& node, Instant now) const {
   if (!deferred_cancel_.empty()) return "the order was called off";
-  if (parting_->is_held) return "a rank waits for a local file";
+  if (parting_->is_held()) return "a rank waits for a local file";
   if (options_.method != move::Method::automatic && options_.method != move::Method::waves)
     return fmt::format("the method is now {}", name_of(options_.method));
   if (!power_off_.is_set() && due_ == never) return "";
@@ -233,7 +232,7 @@ bool DrainTask::note_end_in_waves(move::Outcome& outcome) {
   }
   if (outcome.ending == move::Ending::committed) {
     if (was_in_waves) outcome.method = move::Method::waves;
-    if (parting_ && (was_in_waves || must_follow())) parting_->ahead[outcome.rank] = outcome.epoch;
+    if (parting_ && (was_in_waves || is_gated())) parting_->on_left(outcome.rank, outcome.epoch);
     return true;
   }
   if (waves_ && waves_failure_.empty())
@@ -246,26 +245,34 @@ bool DrainTask::note_end_in_waves(move::Outcome& outcome) {
   // A rank that waits at the gate may be unable to flush.
   if (is_gated() && outcome.retry_policy == move::RetryPolicy::none) {
     outcome.retry_policy = move::RetryPolicy::try_later;
-    parting_->failures = UINT32_MAX;
+    attempts_.at(outcome.rank).failures_apart = failures_apart_max;
   }
   if (must_follow() && outcome.retry_policy != move::RetryPolicy::with_others)
-    parting_->failures = std::max(parting_->failures, ++attempts_.at(outcome.rank).failures_apart);
+    ++attempts_.at(outcome.rank).failures_apart;
   return true;
 }
 
-// A wave that has stalled the job is better finished. The other ranks are placed anew.
+// The ranks are placed anew, but a wave that has stalled the job is better finished. After a notice
+// that holds only for the last one, since any other would delay the look at the deadline.
 void DrainTask::end_waves(const std::string& reason, const NodeState& node) {
   log(LogLevel::info, "the waves end: {}", reason);
   if (options_.method == move::Method::waves) waves_warning_ = "the waves have ended: " + reason;
-  for (const Rank rank : moving_) {
-    in_waves_.insert(rank);
-    if (node.leaving.contains(rank) && node.leaving.at(rank).flushed) continue;
-    attempts_.at(rank).is_called_off = true;
-    actions_.emplace_back(AbortMove{rank, reason, move::RetryPolicy::with_others});
-  }
+  in_waves_.insert(moving_.begin(), moving_.end());
+  const bool is_last =
+      std::ranges::all_of(remaining(node), [&](Rank rank) { return is_frozen(rank, node); });
+  call_off_moves(reason, node, has_new_notice_ && !is_last);
   has_tried_waves_ = true;
   waves_.reset();
   first_.reset();
+}
+
+void DrainTask::call_off_moves(const std::string& reason, const NodeState& node,
+                               bool even_if_frozen) {
+  for (const Rank rank : moving_) {
+    if (is_frozen(rank, node) && !even_if_frozen) continue;
+    attempts_.at(rank).is_called_off = true;
+    actions_.emplace_back(AbortMove{rank, reason, move::RetryPolicy::with_others});
+  }
 }
 
 }  // namespace ferry::protocol::drain

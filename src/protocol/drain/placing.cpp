@@ -71,14 +71,14 @@ bool DrainTask::waits_for_machine(Rank rank, Lack lack, const NodeState& node) c
 }
 
 placement::Request DrainTask::make_request(const NodeState& node, Instant now) {
-  placement::Request request{.source = self_,
-                             .only = allowed_destinations(),
-                             .may_part = may_part_groups(spec_, options_.accepted) ||
-                                         must_follow() || Recall::has_given(options_),
-                             .may_oversubscribe = options_.oversubscribe || must_crowd(node, now),
-                             .all_or_none = !ranks_,
-                             .dry_run = options_.dry_run,
-                             .assumed = options_.assumed};
+  placement::Request request{
+      .source = self_,
+      .only = allowed_destinations(),
+      .may_part = may_part_groups(spec_, options_.accepted) || must_follow() || is_way_back_,
+      .may_oversubscribe = options_.oversubscribe || must_crowd(node, now),
+      .all_or_none = !ranks_,
+      .dry_run = options_.dry_run,
+      .assumed = options_.assumed};
   std::map<NodeId, placement::LeavingGroup> by_home;
   std::set<NodeId> avoided = avoided_;
   for (const Rank rank : startable(node, now)) {
@@ -246,7 +246,7 @@ void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& reques
     log(LogLevel::warning, "rank {}: no node takes it, so only present sizes count now", rank);
     return attempts.forget_destinations();
   }
-  if (must_follow()) parting_->failures = std::max(parting_->failures, ++attempts.failures_apart);
+  if (must_follow()) ++attempts.failures_apart;
   if (waits_for_machine(rank, lack, node)) {
     awaits_machine_ = true;
     attempts.answers_without_room = 1;

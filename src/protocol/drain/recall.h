@@ -6,6 +6,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/loss.h"
 #include "protocol/move/orders.h"
 
 namespace ferry::protocol::drain {
@@ -20,7 +21,7 @@ struct RecalledRank {
 struct Recall {
   std::vector<RecalledRank> ranks;
   std::vector<std::string> accepted;
-  bool is_urgent = false;  // ranks may be waiting at a gate
+  bool is_gated = false;  // so ranks may be waiting
 
   // `epoch_here` gives nothing for a rank that does not run here.
   std::vector<Rank> ranks_to_move(
@@ -32,22 +33,25 @@ struct Recall {
     return found;
   }
 
+  // The caller has held all these ranks, so neither its slots nor their past peaks may refuse them.
   move::MoveOptions options_for(NodeId caller) const {
-    return {.only = {caller},
-            .cause = cause,
-            .accepted = accepted,
-            .method = is_urgent ? move::Method::stop_and_copy : move::Method::precopy,
-            .oversubscribe = true};
+    move::MoveOptions options{
+        .only = {caller},
+        .cause = cause,
+        .accepted = accepted,
+        .method = is_gated ? move::Method::stop_and_copy : move::Method::precopy,
+        .oversubscribe = true};
+    options.accepted.emplace_back(name_of(Loss::peak_memory));
+    return options;
   }
 
-  // The options have no field for this, since agents of other releases must be able to read them.
   static constexpr const char* cause = "the other ranks of its node could not follow";
-  static bool has_given(const move::MoveOptions& options) { return options.cause == cause; }
 };
 
 struct RecallEnded {
   std::vector<RecalledRank> ranks;  // of the Recall
-  std::string failure;              // empty if none of them runs here any more
+  std::string failure;              // empty if none of them waits here any more
+  std::vector<move::Outcome> outcomes;
 };
 
 // From the destination, repeated while a rank waits at its gate there.

@@ -64,7 +64,12 @@ void DrainTask::amend(const move::MoveOptions& options, Instant now) {
   for (const std::string& loss : options.accepted) {
     if (std::ranges::count(options_.accepted, loss) == 0) options_.accepted.push_back(loss);
   }
-  if (options.deadline) power_off_.tighten(now + *options.deadline, options.deadline_doubt, now);
+  if (!options.deadline) return;
+  const bool is_nearer = !power_off_.is_set() || *options.deadline < power_off_.time_left(now);
+  power_off_.tighten(now + *options.deadline, options.deadline_doubt, now);
+  if (!is_nearer || !parting_) return;
+  has_new_notice_ = true;
+  parting_->on_notice();
 }
 
 // The limits are --to, --bandwidth and --timeout. An order with a deadline has only its own.
@@ -97,7 +102,7 @@ void DrainTask::loosen_limits(const move::MoveOptions& options, Instant now) {
 
 void DrainTask::cancel(const std::string& reason) {
   if (cancelled()) return;
-  if (is_gated() && reason != move::job_is_ending) {
+  if (is_gated()) {
     if (deferred_cancel_.empty()) deferred_cancel_ = reason;
     return;
   }
@@ -111,8 +116,18 @@ void DrainTask::cancel(const std::string& reason) {
   for (const Rank rank : moving_) actions_.emplace_back(AbortMove{rank, reason});
 }
 
+void DrainTask::on_job_end() {
+  deferred_cancel_.clear();
+  if (parting_) {
+    parting_->on_job_end();
+    serve_parting();
+  }
+  cancel(move::job_is_ending);
+}
+
 void DrainTask::advance(const NodeState& node, Instant now) {
   FERRY_CHECK(!done_);
+  if (waves_ && has_new_notice_) end_waves("a notice has come", node);
   if (waves_ && !waves_failure_.empty()) end_waves(waves_failure_, node);
   if (parting_) follow_parting(node, now);
   if (!cancelled()) hold_back_dependents(node, now);
@@ -155,6 +170,8 @@ void DrainTask::tick(const NodeState& node, Instant now) {
 std::vector<Rank> DrainTask::wanted(const NodeState& node) const {
   std::vector<Rank> ranks;
   for (const auto& [rank, report] : node.running) {
+    // A late recall must not take ranks away from a group that has become whole.
+    if (is_way_back_gated_ && !node.awaiting_group.contains(rank)) continue;
     if (!ranks_ || std::ranges::count(*ranks_, rank) > 0) ranks.push_back(rank);
   }
   return ranks;
@@ -176,7 +193,7 @@ bool DrainTask::awaits_mpi_init(const RankReport& rank, Instant now) const {
 std::vector<Rank> DrainTask::startable(const NodeState& node, Instant now) const {
   if (holds_back_attempts()) return {};
   const auto must_wait = [&](Rank rank) {
-    if (node.parted.contains(rank) && !is_gated() && !Recall::has_given(options_)) return true;
+    if (is_parted_by_other_order(rank, node)) return true;
     if (node.leaving.contains(rank) || awaits_mpi_init(node.running.at(rank), now)) return true;
     if (!attempts_.contains(rank)) return false;
     const Attempts& attempts = attempts_.at(rank);

@@ -7,8 +7,8 @@
 //
 // task.cpp has the moves under way, placing.cpp their start, attempts.cpp the retries, and
 // completion.cpp the end. in_time.cpp has deadlines and bad destinations, and costs.cpp what a
-// pre-copy may cost. in_waves.cpp has drains in waves, and parted.cpp what follows if they end
-// early.
+// pre-copy may cost. in_waves.cpp has drains in waves, and parted.cpp follows the Parting
+// that they cause.
 #pragma once
 
 #include <functional>
@@ -19,9 +19,9 @@
 #include "base/log.h"
 #include "protocol/drain/common_stalls.h"
 #include "protocol/drain/deadline.h"
+#include "protocol/drain/parting.h"
 #include "protocol/drain/planner.h"
 #include "protocol/drain/precopy_budget.h"
-#include "protocol/drain/recall.h"
 #include "protocol/drain/spare_trial.h"
 #include "protocol/drain/waves.h"
 #include "protocol/fence/polls.h"
@@ -70,6 +70,8 @@ struct NodeState {
   std::function<bool()> has_spare_cpus = [] { return true; };
   bool can_raise_cpu_share = true;  // so that its senders get more than one process does
   std::set<Rank> parted;            // are behind a closed gate; only their own order moves them
+  std::set<Rank> awaiting_group;    // those of them that have come in a wave
+  std::set<Rank> arriving;
   bool has_exited_ranks = false;
   bool is_rolled = false;  // as in NodeReport
   Cargo local_files;
@@ -138,16 +140,6 @@ struct CloseGate {  // on_gate_closed(); from then on, on_gate_held() if a rank 
   std::vector<Rank> ranks;
   bool may_be_slow = false;  // the user has asked for waves
 };
-struct OpenGate {                 // the group runs on one node again
-  bool is_copy_needless = false;  // no rank has stayed at the destination, or exited there
-};
-struct SendRecall {  // repeated until the ranks are back, or on_recall_ended()
-  NodeId to = 0;
-  Recall recall;
-};
-struct StopJob {  // its parted ranks wait at their gates, and can move neither on nor back
-  std::string reason;
-};
 struct Log {
   LogLevel level = LogLevel::info;
   std::string line;
@@ -174,6 +166,10 @@ class DrainTask {
   void avoid(NodeId node) { avoided_.insert(node); }
   // A group that is parted behind a gate is first brought together again.
   void cancel(const std::string& reason);
+  // It is cancelled at once, and opens its gates.
+  void on_job_end();
+  // Before any other event, if the order is that recall's.
+  void serve_recall(const Recall& recall);
   void advance(const NodeState& node, Instant now);
   void tick(const NodeState& node, Instant now);
   // `messages` is the number that it took to ask the root.
@@ -207,7 +203,8 @@ class DrainTask {
   std::uint32_t stalls_ready() const { return common_stalls_.stalls_ready(); }
   bool cancelled() const { return !cancel_reason_.empty(); }
   bool is_ending() const { return cancelled() || !deferred_cancel_.empty(); }
-  bool awaits_return_of(Rank rank) const;  // which this node takes even if it is closed
+  // This node takes such a rank even if it is closed. No other may come back to its parted group.
+  bool awaits_return_of(Rank rank) const { return parting_ && parting_->awaits_return_of(rank); }
   bool done() const { return done_; }
   std::uint64_t bytes_per_second() const { return options_.bytes_per_second; }
 
@@ -251,20 +248,8 @@ class DrainTask {
     placement::Placement answer;
   };
 
-  // From the choice of waves until the ranks run on one node again, or may stay apart.
-  struct Parting {
-    enum class Gate : std::uint8_t { none, closing, closed };
-
-    NodeId destination = 0;
-    Gate gate = Gate::none;              // never goes back to closing
-    bool is_held = false;                // a rank has waited at the gate
-    std::map<Rank, Epoch> ahead;         // the ranks that have left, with their epochs there
-    std::uint32_t failures = 0;          // of attempts to send the others after them
-    std::optional<Instant> next_recall;  // set once they are to come back
-    bool has_recalled = false;
-    bool is_recall_over = false;
-    std::uint32_t failures_while_held = 0;  // of the way back
-  };
+  // The obstacle may be one that passes only once the gate opens.
+  static constexpr std::uint32_t failures_apart_max = 2;
 
   // task.cpp
   void loosen_limits(const move::MoveOptions& options, Instant now);
@@ -348,7 +333,6 @@ class DrainTask {
   bool tries_waves(const NodeState& node, Instant now);
   std::vector<WaveUnit> weigh_units(const NodeState& node) const;
   std::string rule_out_waves(const NodeState& node, Instant now) const;
-  bool needs_gate(const NodeState& node) const;
   bool takes_local_files(const NodeState& node) const;
   void advance_waves(const NodeState& node, Instant now);
   Waves::Input describe_waves(const NodeState& node, Instant now) const;
@@ -356,19 +340,21 @@ class DrainTask {
   void start_wave(const std::vector<Rank>& ranks, const NodeState& node);
   bool note_end_in_waves(move::Outcome& outcome);
   void end_waves(const std::string& reason, const NodeState& node);
+  void call_off_moves(const std::string& reason, const NodeState& node, bool even_if_frozen);
 
   // parted.cpp
-  bool is_gated() const { return parting_ && parting_->gate != Parting::Gate::none; }
-  bool must_follow() const { return is_gated() && !parting_->ahead.empty(); }
+  bool is_gated() const { return parting_ && parting_->is_gated(); }
+  bool must_follow() const { return parting_ && parting_->must_follow(); }
+  bool is_parted_by_other_order(Rank rank, const NodeState& node) const;
   std::vector<NodeId> allowed_destinations() const;
   bool holds_back_attempts() const;
   void follow_parting(const NodeState& node, Instant now);
-  bool has_ranks_behind(const NodeState& node) const;
+  void serve_parting();
+  void forget_refusals();
+  void note_return(std::vector<move::Outcome> outcomes);
   bool is_refused_halfway(const NodeState& node) const;
-  bool begins_recall(const NodeState& node, Instant now);
-  Recall make_recall() const;
-  void recall(const NodeState& node, Instant now);
-  void end_parting(bool are_all_here);
+  bool begins_recall(const NodeState& node);
+  void turn_back_for_signal(const NodeState& node);
 
   // completion.cpp
   void complete_if_due(const NodeState& node, Instant now);
@@ -415,7 +401,10 @@ class DrainTask {
   std::string waves_failure_;           // of a move; the next advance() ends waves_
   bool has_tried_waves_ = false;        // only turns true; later attempts have one commit
   std::string waves_warning_;           // why --method waves was not followed
-  std::optional<Parting> parting_;
+  bool has_new_notice_ = false;         // since waves_ began; the next advance() ends them
+  std::optional<Parting> parting_;      // is never `over`
+  bool is_way_back_ = false;            // of another node's Parting
+  bool is_way_back_gated_ = false;
   std::string deferred_cancel_;          // its reason; implies is_gated()
   std::vector<move::Outcome> outcomes_;  // in the order of their ends; only grows
   // Of placements and retries; the next outcome counts them.

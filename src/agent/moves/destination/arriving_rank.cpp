@@ -62,7 +62,8 @@ void ArrivingRank::get_ready() {
   resources.free_memory = node_.memory.gauge();
   resources.local_scope = node_.local_scope(work_.rank);
   resources.local_scope.on_store_event = home::recorder_for(node_.context.store_log);
-  resources.left_view = node_.partings.left_view_of(work_.rank);
+  if (node_.awaits_return_of(work_.rank))
+    resources.left_view = node_.partings.left_view_of(work_.rank);
   work_.host_ends = std::move(place->second);
   const protocol::transfer::Needs& needs = work_.transfer.machine.needs(work_.rank);
   attempt(

@@ -868,6 +868,36 @@ TEST_F(FullNode, TakesWavesWithLocalFilesOnlyOnRequest) {
   }
 }
 
+TEST_F(FullNode, EndsItsWavesAtANotice) {
+  ASSERT_TRUE(takes_waves());
+  node.leaving.at(3).flushed = true;
+  task->amend({.deadline = 1000s}, now);
+  advance();
+  EXPECT_THAT(take<AbortMove>(), SizeIs(4));
+}
+
+TEST_F(FullNode, OpensItsGatesWhenTheJobEnds) {
+  give_each_node_its_own_disks();
+  have_own_disks = true;
+  ASSERT_TRUE(takes_waves(move::Method::waves));
+  task->on_gate_closed("");
+  task->on_job_end();
+  advance();
+  EXPECT_THAT(take<OpenGate>(), SizeIs(1));
+  EXPECT_THAT(take<AbortMove>(), SizeIs(4));
+}
+
+TEST_F(Drain, TakesNoRankFromAWholeGroupForALateRecall) {
+  const Recall recall{.is_gated = true};
+  for (const bool is_parted : {false, true}) {
+    if (is_parted) node.parted = node.awaiting_group = {1};
+    task.emplace(spec, 0, std::vector<Rank>{1}, recall.options_for(2), now);
+    task->serve_recall(recall);
+    advance();
+    EXPECT_THAT(take_started(), SizeIs(is_parted ? 1 : 0));
+  }
+}
+
 TEST_F(Drain, SkipsThePrecopyOnAVerySlowNodeUnlessTheRanksKeepTheirCpus) {
   node.known_slowdown = 0.9;
   start_with_one_rank();
