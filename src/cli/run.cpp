@@ -17,6 +17,7 @@
 #include "cli/foreground.h"
 #include "cli/home/catching_up.h"
 #include "cli/home/gone_machines.h"
+#include "cli/keep/job_shape.h"
 #include "cli/launch/container.h"
 #include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"
@@ -435,7 +436,13 @@ int run(RunArguments& options) {
   const Result<LogOptions> log_options = read_log_options(options.job.log_directory);
   if (!log_options) return give_up(exit_bad_usage, log_options.error());
   options.job.log_directory = log_options->directory;
+  const Shape shape = learn_shape();
   Result<Plan> plan = plan_job(options);
+  if (shape == Shape::undecided) {
+    if (!options.stand_in.srun.empty()) leave_unfit_step_to_slurm(options, plan);
+    if (plan && plan->launcher == Launcher::slurm && decide_shape() == Shape::split)
+      plan = plan_job(options);
+  }
   const StepTurn turn =
       options.stand_in.srun.empty() ? StepTurn() : take_turn_as_step(options, plan);
   if (turn.outdates_plan) plan = plan_job(options);

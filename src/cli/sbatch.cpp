@@ -1,10 +1,14 @@
 // ferry sbatch: submits a script so that Slurm can take any one of its nodes.
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
 
 #include "base/core_dumps.h"
 #include "base/installation.h"
+#include "base/log.h"
+#include "cli/keep/script_environment.h"
+#include "cli/keep/split_plan.h"
 #include "cli/keep/wrapped_script.h"
 #include "cli/subcommands.h"
 #include "scheduler/variables.h"
@@ -17,41 +21,79 @@ struct SbatchArguments {
   std::string script_partition;
 };
 
-// The script, and the name that sbatch would give its job.
-Result<std::pair<std::string, std::string>> read_script(const scheduler::SubmitLine& line) {
+struct Script {
+  std::string text;
+  std::string name;         // that sbatch would give its job
+  bool is_used_up = false;  // it came through a pipe, so sbatch cannot read it again
+};
+
+Result<Script> read_script(const scheduler::SubmitLine& line) {
   if (const auto* command = line.find("wrap")) {
     if (!line.operands.empty()) return fail("--wrap cannot go with a script; drop one of them");
-    return std::pair("#!/bin/sh\n" + command->value + "\n", "wrap");
+    return Script{"#!/bin/sh\n" + command->value + "\n", "wrap"};
   }
   if (line.operands.empty())
-    return std::pair(FERRY_TRY(read_to_end(STDIN_FILENO)), scheduler::submit_command);
-  const std::filesystem::path path = line.operands.front();
-  return std::pair(FERRY_TRY(read_file(path)), path.filename().string());
+    return Script{FERRY_TRY(read_to_end(STDIN_FILENO)), scheduler::submit_command, true};
+  const std::filesystem::path path = scheduler::find_script(line.operands.front());
+  std::error_code unknown;
+  return Script{FERRY_TRY(read_file(path)), path.filename(), !is_regular_file(path, unknown)};
+}
+
+std::vector<std::string> words_of(const scheduler::SubmitLine& line) {
+  std::vector<std::string> words;
+  for (const scheduler::SubmitOption& option : line.options)
+    words.insert(words.end(), option.words.begin(), option.words.end());
+  return words;
+}
+
+Result<> become_sbatch(std::vector<std::string> words, std::span<const std::string> operands) {
+  const rlimit cores = first_core_limit();  // which sbatch passes on to the job
+  setrlimit(RLIMIT_CORE, &cores);
+  return tl::unexpected(scheduler::become_submission(std::move(words), operands));
+}
+
+// sbatch gets this text in place of the user's file.
+Result<> submit_text(std::vector<std::string> words, const scheduler::SubmitLine& all,
+                     const Script& script, std::string_view text) {
+  if (all.find("job-name") == nullptr && scheduler::variable("SBATCH_JOB_NAME").empty())
+    words.push_back("--job-name=" + script.name);
+  const Fd file = FERRY_TRY(inherited_file(text));
+  std::vector<std::string> operands = all.operands;
+  operands.resize(std::max<std::size_t>(operands.size(), 1));
+  operands.front() = fmt::format("/dev/fd/{}", file.get());
+  return become_sbatch(std::move(words), operands);
+}
+
+// Its nodes are requested from the options that ferry has read, so it must have read them all.
+Result<> check_script_with_own_node(const Script& script, const scheduler::SubmitLine& all) {
+  if (scheduler::has_foreign_directives(script.text) && all.find("ignore-pbs") == nullptr)
+    return fail("--script-partition reads no #PBS or #BSUB lines; write them as #SBATCH lines");
+  if (const SplitPlan plan = judge_script(script.text, {}); plan.way == SplitPlan::Way::stays_whole)
+    say("{}; with --script-partition only ferry's launchers reach the job's nodes", plan.reason);
+  return {};
 }
 
 Result<> submit(const SbatchArguments& options) {
+  scheduler::SubmitLine line = options.line;
+  if (scheduler::asks_only_for_text(line)) return become_sbatch(words_of(line), {});
+  const Script script = FERRY_TRY(read_script(line));
+  if (!script.text.starts_with("#!"))
+    return fail("this is no batch script: its first line must begin with #! and an interpreter");
+  std::erase_if(line.options, [](const auto& option) { return option.is("wrap"); });
+  const WrappedScript wrapped{script.text, words_of(line), !options.script_partition.empty()};
+  scheduler::SubmitLine all = FERRY_TRY(wrapped.all_options());
+  all.operands = line.operands;
+  if (!wrapped.has_own_node && scheduler::exports_all_variables(all)) {
+    set_variables_of_script(scheduler::signal_option(line));
+    return script.is_used_up ? submit_text(wrapped.words, all, script, script.text)
+                             : become_sbatch(words_of(options.line), line.operands);
+  }
   if (own_executable().find_first_of(" \t") != std::string::npos)
     return fail("a job's script cannot start {}, whose path has a space", own_executable());
-  const auto [text, name] = FERRY_TRY(read_script(options.line));
-  if (!text.starts_with("#!"))
-    return fail("this is no batch script: its first line must begin with #! and an interpreter");
-  WrappedScript script{.text = text, .has_own_node = !options.script_partition.empty()};
-  for (const scheduler::SubmitOption& option : options.line.options) {
-    if (!option.is("wrap"))
-      script.words.insert(script.words.end(), option.words.begin(), option.words.end());
-  }
-  const scheduler::SubmitLine all = FERRY_TRY(script.all_options());
-  std::vector<std::string> words = script.has_own_node
-                                       ? scheduler::words_for_script(all, options.script_partition)
-                                       : script.words;
-  if (all.find("job-name") == nullptr && scheduler::variable("SBATCH_JOB_NAME").empty())
-    words.push_back("--job-name=" + name);
-  const Fd file = FERRY_TRY(inherited_file(wrap(script)));
-  const rlimit cores = first_core_limit();  // which sbatch passes on to the job
-  setrlimit(RLIMIT_CORE, &cores);
-  const std::span<const std::string> operands = options.line.operands;
-  return tl::unexpected(scheduler::become_submission(std::move(words), file.get(),
-                                                     operands.subspan(operands.empty() ? 0 : 1)));
+  if (!wrapped.has_own_node) return submit_text(wrapped.words, all, script, wrap(wrapped));
+  FERRY_TRY(check_script_with_own_node(script, all));
+  return submit_text(scheduler::words_for_script(all, options.script_partition), all, script,
+                     wrap(wrapped));
 }
 
 // Leaves ferry's own options to the parser.

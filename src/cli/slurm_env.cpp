@@ -3,6 +3,7 @@
 
 #include "base/installation.h"
 #include "base/log.h"
+#include "cli/keep/job_shape.h"
 #include "cli/launch/shell_words.h"
 #include "cli/launch/substitutes.h"
 #include "cli/subcommands.h"
@@ -49,6 +50,7 @@ Action declare_slurm_env(Syntax&) {
   return []() -> Result<int> {
     if (!scheduler::in_allocation())
       return fail("this is no allocation; run it under sbatch or salloc");
+    if (learn_shape() == Shape::split) return 0;  // every role gets a machine again
     for (const auto& [name, value] : FERRY_TRY(scheduler::find_current_variables())) {
       // The semicolons serve an `eval` without quotes, which joins the lines.
       fmt::print("export {}={};\n", name, quoted_for_shell(value));

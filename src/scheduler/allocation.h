@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/result.h"
 #include "protocol/job_spec.h"
@@ -13,6 +14,16 @@ bool in_allocation();
 std::string own_allocation();  // this and the next are empty outside one
 std::string own_node_name();
 bool has_task_count();  // whether the user has asked for a number of tasks
+bool in_step();         // and not in the batch script itself
+int restart_count();    // how often the job has been requeued
+
+// For the program that srun runs before a step's tasks.
+constexpr const char* step_prolog_variable = "SLURM_PROLOG";
+struct StepShape {
+  std::set<std::string> nodes;
+  std::uint32_t tasks = 0;
+};
+StepShape shape_of_new_step();
 
 struct AllocatedNode {
   std::string name;
@@ -26,7 +37,9 @@ Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_c
 using Component = std::vector<AllocatedNode>;
 Result<std::vector<Component>> own_components();
 
-Result<std::string> describe_own_allocation();  // in the scheduler's words
+Result<std::string> describe_own_allocation();                    // in the scheduler's words
+std::vector<std::string> options_of_terms(std::string_view job);  // for a request, by such words
+std::set<std::string> nodes_of_terms();  // all that a split script knows, by terms_variable
 
 // At the launch: notes in the spec what a second allocation has to ask for.
 void note_terms_of_allocation(protocol::JobSpec& spec);

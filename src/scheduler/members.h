@@ -41,6 +41,7 @@ struct Roster {
 
 Question<Roster> roster_of(const std::string& first);
 Result<Roster> read_roster(const std::string& first);
+Result<Roster> await_roster(const std::string& first);  // patiently
 Roster parse_roster(std::string_view squeue, const std::string& first);
 
 std::string name_of_member(const std::string& first, const std::string& role);
@@ -54,6 +55,12 @@ constexpr const char* task_option = "--task";  // of `ferry keep`
 // how many members there will be.
 Result<std::string> request_member(const std::string& first, const Roster& roster,
                                    const std::string& role, Request request, std::size_t peers);
+
+// An error if the scheduler would never start such a member.
+Result<> test_request_for_member(const std::string& first, const Roster& roster, Request request);
+
+// Whether a job that waits for this reason would wait beside free nodes too.
+bool is_held_by_limit(std::string_view reason);
 
 // An error if Slurm lists a job of the user's, other than the script's, that has had the machine
 // since that Unix time.
@@ -69,16 +76,18 @@ Result<bool> do_others_wait_for(const std::string& first, const std::set<std::st
 
 Result<> exclude_from(const Member& waiting, std::span<const std::string> nodes);
 Result<> end_allocations(const std::vector<std::string>& allocations);
+Result<> end_members_of(const std::string& first);  // insists
 
 // After a job. An agent that has joined it just as it ended waits for the node timeout, and its
 // step would keep its member from being given back for that long.
 Result<> end_lingering_steps(const std::string& step_name);
 
-// The id of the script's own allocation if `ferry sbatch` has submitted it, and otherwise empty.
+// The id of the script's own allocation if `ferry sbatch` has submitted it, and it is split or its
+// nodes move out. Otherwise it is empty.
 std::string allocation_of_ferry_sbatch();
 constexpr const char* sbatch_variable = "FERRY_SBATCH";
 
-// What Slurm said of the allocation whose terms the members get, if that is not the script's.
+// What Slurm said then of the allocation whose terms the members get.
 constexpr const char* terms_variable = "FERRY_SBATCH_TERMS";
 
 }  // namespace ferry::scheduler

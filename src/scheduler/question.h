@@ -4,8 +4,10 @@
 
 #include <functional>
 #include <string>
+#include <thread>
 #include <vector>
 
+#include "base/timeouts/commands.h"
 #include "net/socket.h"
 
 namespace ferry::scheduler {
@@ -48,11 +50,10 @@ Question<T> follow_up(Question<T> first, Choose choose) {
   };
 }
 
-// Runs the loop until it is stopped, or until the scheduler has had its time. Returns the error for
-// the second case.
-Error run_with_deadline(net::Loop& loop);
+// Gives an error if the scheduler has had its time.
+Question<std::string> with_deadline(Question<std::string> question);
 
-// Blocks.
+// Blocks. Each command of the scheduler's has a deadline.
 template <class T>
 Result<T> ask(const Question<T>& question) {
   net::Loop loop;
@@ -61,9 +62,26 @@ Result<T> ask(const Question<T>& question) {
     answer = std::move(outcome);
     loop.stop();
   });
-  const Error silence = run_with_deadline(loop);
-  if (!answer) return tl::unexpected(silence);
+  while (!answer) loop.run();
   return std::move(*answer);
 }
+
+// The scheduler's commands fail alike when it refuses, and when it is busy or restarts. So there is
+// one rule for a question that it never refuses, and one for an order. Both block.
+
+// Repeats `attempt`, which only asks, until it has an answer or the scheduler has had its time.
+template <class Attempt>
+auto patiently(Attempt attempt) {
+  const Instant limit = Clock::now() + timeouts::slurm_absence;
+  for (Duration delay = timeouts::slurm_retry_min;; delay *= 2) {
+    auto answer = attempt();
+    if (answer || lacks_commands(answer.error()) || Clock::now() + delay > limit) return answer;
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+// Repeats an order that is harmless when given twice, each time once the scheduler answers again.
+// An error is a refusal, or means that the scheduler has stayed away.
+Result<> insist(const std::function<Result<>()>& give_order);
 
 }  // namespace ferry::scheduler

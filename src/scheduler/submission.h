@@ -32,6 +32,15 @@ struct SubmitLine {
 };
 Result<SubmitLine> parse_submit_line(std::span<const std::string> words);
 
+bool asks_only_for_text(const SubmitLine& line);  // such as --version
+bool exports_all_variables(const SubmitLine& line);
+
+// sbatch looks for its script in the working directory, and then on PATH.
+std::string find_script(const std::string& name);
+
+// Whether the script has lines of PBS or LSF, which sbatch reads too.
+bool has_foreign_directives(std::string_view script);
+
 // The text after #SBATCH in each line that sbatch reads.
 std::vector<std::string> directive_lines(std::string_view script);
 
@@ -45,12 +54,12 @@ struct Warning {
   bool is_for_script = false;  // and not for its steps
   Duration lead{};
 };
-std::optional<Warning> warning_of(const SubmitLine& line);
+std::string signal_option(const SubmitLine& line);  // its value, or that of the user's default
+std::optional<Warning> parse_warning(std::string_view value);
 Result<> send_warning(const std::string& allocation, const Warning& warning);
 
-// Becomes sbatch, which reads the script from that descriptor. Returns only if it fails.
-Error become_submission(std::vector<std::string> words, int script,
-                        std::span<const std::string> arguments);
+// Becomes sbatch. Returns only if it fails.
+Error become_submission(std::vector<std::string> words, std::span<const std::string> operands);
 
 // The variables that say what this process's allocation has, and not which job it is.
 std::map<std::string, std::string> variables_of_resources();
@@ -63,5 +72,14 @@ Result<std::string> submit_probe(const std::string& first, std::vector<std::stri
                                  const std::string& output);
 
 Result<> requeue(const std::string& allocation);
+
+struct Broadcast {
+  std::string source;
+  std::string destination;
+  bool replaces = false;
+  bool keeps_time = false;
+};
+// A line of sbcast. Empty if it copies nothing, and an error that names what ferry cannot do.
+Result<std::optional<Broadcast>> parse_broadcast(std::span<const std::string> words);
 
 }  // namespace ferry::scheduler

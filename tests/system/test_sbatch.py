@@ -18,6 +18,7 @@ STAGE = "srun sh -c 'echo $SLURM_PROCID >$SCRATCH/$SLURM_JOB_ID.$SLURM_PROCID'"
 FETCH = ("srun sh -c 'echo $(cat $SCRATCH/$0.$SLURM_PROCID) $SLURMD_NODENAME' $SLURM_JOB_ID"
          " | sort >fetched")
 MODEL = f"mpirun -np $SLURM_NTASKS {CHATTER}"
+SPLIT = "ferry run -n 1 true"  # a launch with no rank on the other nodes
 PAUSE = "touch paused; until [ -e stop ]; do sleep 0.2; done"
 
 
@@ -50,7 +51,7 @@ def test_the_script_sees_what_it_sees_under_sbatch(ferry, where):
     user.write("job", HEADER.replace("-o out -e err", "-o out-%x-%j") + """
         printf '<%s>' "$@" "$PWD" $(ulimit -c) $(umask); greet
         yes | head -1; echo ${PIPESTATUS[0]}
-        env | grep ^SLURM_ | grep -vE '^SLURM_(JOB_?ID|TASK_PID)=' | sort
+        env | grep ^SLURM_ | grep -vE '^SLURM_(JOB_?ID|TASK_PID|PROLOG)=' | sort
         echo $SLURM_JOB_ID >id; echo to stderr >&2; exit 7""")
     outputs = []
     for command in ["sbatch"], [FERRY, "sbatch", *where]:
@@ -125,17 +126,13 @@ def test_in_a_busy_queue_the_script_starts_at_once_and_is_split_when_a_node_come
     assert user.read("fetched") == "0 n0\n1 n0\n2 n2\n3 n2\n"
 
 
-def test_a_script_whose_nodes_go_to_hidden_jobs_keeps_them_at_its_next_start(ferry):
+def test_a_script_gives_no_node_to_jobs_that_it_cannot_see(ferry):
     site = ferry.own(SharedSite(ferry, 2, settings="PrivateData=jobs"))
-    user, job, first = submit_before_a_rival(site, f"set -e; {STAGE}; {FETCH}")
-    wait_until(lambda: first in site.jobs("-t", "running"), "the older job to get n1")
-    queue_rival(site)
-    site.command("scontrol", "requeue", job).ok()  # as ferry does after 15 minutes
-    wait_until(lambda: job in site.jobs("-t", "pending"), "the job to be requeued")
-    site.command("scontrol", "update", f"JobId={job}", "StartTime=now").ok()
-    site.command("scancel", first).ok()
+    user, job, rival = submit_before_a_rival(site, f"set -e; {STAGE}; {PAUSE}; {FETCH}")
+    wait_until((user.home / "paused").exists, "the script to pause")
+    assert rival in site.jobs("-t", "pending")
     expect_end(site, user, job, "COMPLETED 0:0")
-    assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n" and "other jobs wait" in user.read("err")
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n" and "whether other jobs wait" in user.read("err")
 
 
 @pytest.mark.parametrize("loss", ["between runs", "while crowded"])
@@ -160,7 +157,7 @@ def test_no_run_starts_without_the_files_of_a_lost_node(ferry, loss):
 
 def test_a_script_goes_on_if_the_lost_node_has_had_no_run(ferry):
     site = ferry.own(SharedSite(ferry, 2))
-    user, job = submit(site, f"set -e; {PAUSE}; {STAGE}; {FETCH}")
+    user, job = submit(site, f"set -e; {SPLIT}; {PAUSE}; {STAGE}; {FETCH}")
     wait_until((user.home / "paused").exists, "the script to pause")
     site.command("scancel", *site.jobs("-w", "n1")).ok()
     expect_end(site, user, job, "COMPLETED 0:0")
@@ -192,7 +189,7 @@ def test_a_node_gets_a_successor_before_its_time_limit(ferry):
 
 def test_without_a_successor_the_script_is_warned(ferry):
     site = ferry.own(SharedSite(ferry, 2))
-    user, job = submit(site, "trap 'echo warned; exit 4' USR1; touch paused; while sleep 0.2; do :; done",
+    user, job = submit(site, f"trap 'echo warned; exit 4' USR1; {SPLIT}; touch paused; while sleep 0.2; do :; done",
                        "--signal=B:USR1@90")
     wait_until((user.home / "paused").exists, "the script to pause")
     site.claim("n1")
@@ -229,7 +226,7 @@ def test_no_allocation_outlasts_the_scripts(ferry, how):
 @pytest.mark.parametrize("how", ["exit", "scancel"])
 def test_no_request_outlasts_a_script_that_has_no_other_allocation(ferry, how):
     site = ferry.own(SharedSite(ferry, 2))
-    user, job = submit(site, PAUSE)
+    user, job = submit(site, f"{SPLIT}; {PAUSE}")
     wait_until((user.home / "paused").exists, "the script to pause")
     site.set_state("n0,n1", "DRAIN")
     site.command("scancel", *site.jobs("-w", "n1")).ok()

@@ -47,6 +47,11 @@ constexpr Duration local_agent_drain = 10min;
 constexpr Duration stop = 60s;
 // How long to wait for one of Slurm's commands. A controller that hangs must not hold up a launch.
 constexpr Duration slurm_query = 20s;
+// How long a question that a script depends on is repeated. It outlasts a controller's restart, and
+// the default time after which a backup takes over.
+constexpr Duration slurm_absence = 5min;
+// The first delay before that. It doubles, so that a busy controller gets no busier.
+constexpr Duration slurm_retry_min = 500ms;
 // How long after a job's start a launch waits for Slurm's accounting to know the job. The
 // controller sends new jobs there every 5 s.
 constexpr Duration slurm_accounting_lag = 10s;

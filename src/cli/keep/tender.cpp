@@ -40,41 +40,6 @@ void Tender::forget_earlier_starts() const {
   for (const auto& [name, role] : roles_) forget_files_of(first_, name);
 }
 
-// The requests come first, so that they are in the queue when their nodes become free.
-Result<> Tender::split() {
-  const Roster before = FERRY_TRY(scheduler::read_roster(first_));
-  const std::string own = scheduler::own_node_name();
-  for (auto& [name, role] : roles_) {
-    if (name != own) request(name, role, before, name);
-    if (role.request_delay != Duration()) return fail("Slurm refuses an allocation for {}", name);
-  }
-  if (before.first.size() > 1) FERRY_TRY(scheduler::ask(scheduler::shrink(first_, {own})));
-  const Instant began = Clock::now();
-  Instant patience = began + timeouts::own_node_wait;
-  for (Instant limit = began + timeouts::all_nodes_wait;;
-       std::this_thread::sleep_for(std::clamp<Duration>(
-           (Clock::now() - began) / 8, timeouts::borrow_retry_min, timeouts::borrow_retry_max))) {
-    const Result<Roster> roster = scheduler::read_roster(first_);
-    if (!roster) continue;
-    const auto has_machine = [&](const auto& role) {
-      return roster->first.contains(role.first) || roster->holder_of(role.first) != nullptr;
-    };
-    if (std::ranges::all_of(roles_, has_machine)) return {};
-    if (Clock::now() > patience) {
-      patience = never;
-      say("the script waits, since Slurm has not given all of its nodes again");
-      std::ignore = scheduler::end_allocations(roster->waiting());
-    } else if (Clock::now() > limit) {
-      limit = never;
-      // Two scripts may each hold nodes for which the other waits.
-      say("other jobs have got some of the nodes first, so this one is requeued");
-      std::ignore = scheduler::requeue(first_);
-    } else {
-      serve(*roster);
-    }
-  }
-}
-
 void Tender::tend() {
   has_begun_ = true;
   for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {

@@ -15,7 +15,10 @@ class Tender {
 
   void forget_earlier_starts() const;
 
-  // Gives each node an allocation of its own, and returns once all of them run.
+  Result<> check_requests() const;  // an error if Slurm would start none
+
+  // Gives each node an allocation of its own, and returns once all of them run. After an error the
+  // job has not shrunk.
   Result<> split();
 
   // Returns when the script's allocation has ended. Without split(), each node leaves the first
@@ -37,6 +40,8 @@ class Tender {
   };
 
   Tender() = default;
+  Result<> give_up_nodes();
+  void await_nodes();
   std::set<std::string> find_leaving(const scheduler::Roster& roster) const;
   void serve(const scheduler::Roster& roster);
   void follow_holder(const std::string& name, Role& role, const RolePlan& plan);
@@ -54,6 +59,9 @@ class Tender {
   std::optional<RoleLocks> locks_;
   bool has_begun_ = false;  // the script runs
 };
+
+// `ferry keep --tend`. Standard input is the lock of the job's shape, which this decides.
+Result<int> tend_script();
 
 // Waits until no job has ranks in the role, and then moves the local files of that allocation to
 // the role's next machine.

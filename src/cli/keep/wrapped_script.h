@@ -1,5 +1,5 @@
-// What `ferry sbatch` submits: the user's script behind two lines, by which `ferry keep` runs
-// first.
+// What `ferry sbatch` submits if the script has a node of its own, or would not get its variables:
+// the user's script behind two lines, by which `ferry keep` runs first.
 #pragma once
 
 #include "base/fd.h"

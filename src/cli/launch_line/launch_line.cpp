@@ -50,8 +50,15 @@ class Reader {
  private:
   Result<> read_setting(const Setting& setting) {
     const LauncherOption* option = find(setting.option);
-    if (*option->values != '\0')
-      return read_option(setting.value ? setting.option + "=" + *setting.value : setting.option);
+    if (*option->values != '\0' && !setting.value) return read_option(setting.option);
+    if (*option->values != '\0') {
+      std::string value = *setting.value;
+      // A file may have two values as a line has them, or joined by '='.
+      if (const std::size_t end = value.find_first_of(" \t=");
+          std::strchr(option->values, ' ') != nullptr && end != value.npos && value[end] != '=')
+        value.replace(end, value.find_first_not_of(" \t=", end) - end, "=");
+      return read_option(setting.option + "=" + value);
+    }
     const std::optional<bool> is_on = is_switched_on(setting);
     if (!is_on) return fail("write true or false, not '{}'", *setting.value);
     return *is_on ? read_option(setting.option) : Result<>();

@@ -25,6 +25,7 @@ struct SrunStandIn {
   std::string refusal;  // the first that the line has met
   bool is_exact = false;
   bool overlaps = false;
+  bool has_no_mpi = false;
   bool has_input_for_rank_0 = false;  // and for no other
   bool has_input_for_all = false;
 };

@@ -211,9 +211,15 @@ Result<> read_open_mode(const Given& given) {
 }
 
 Result<> read_input(const Given& given) {
+  if (given.value == "none") return rename_to("--stdin")(given);
   if (given.value != "0") return refuse("redirect ferry's own input, which rank 0 gets")(given);
   given.line.stand_in.has_input_for_rank_0 = true;
   return {};
+}
+
+Result<> read_mpi(const Given& given) {
+  given.line.stand_in.has_no_mpi = given.value == "none";
+  return ignore(ferry_carries_messages)(given);
 }
 
 Result<> read_exact(const Given& given) {
@@ -317,7 +323,8 @@ OptionTable srun_options() {
       {"-X,--disable-status,--quit-on-interrupt", "", accept},
       {"--propagate", "[LIMITS]", pass_to_slurm},
       {"--mem,--mem-per-cpu,--cpu-freq,--gres,-C,--constraint,--comment", "TEXT", pass_to_slurm},
-      {"--mpi,--network", "TYPE", ignore(ferry_carries_messages)},
+      {"--mpi", "TYPE", read_mpi},
+      {"--network", "TYPE", ignore(ferry_carries_messages)},
       {"--resv-ports", "[N]", ignore(ferry_carries_messages)},
       {"--exclusive,--exact", "[TYPE]", read_exact},
       {"-W,--wait", "SECONDS", ignore("ferry waits for every rank")},
@@ -325,7 +332,7 @@ OptionTable srun_options() {
        ignore(for_allocations)},
       {"--het-group,--pack-group", "N",
        refuse("write ferry srun FIRST : SECOND, with a part for each component in turn")},
-      {"-i,--input", "0", read_input},
+      {"-i,--input", "0|none", read_input},
       {"--mem-bind,--mem_bind", "TYPE", refuse("start the program under numactl")},
       {"--gpus-per-node", "TEXT", pass_to_slurm},
       {"-G,--gpus", "TEXT", ignore("the ranks get the GPUs that the job has on their nodes")},

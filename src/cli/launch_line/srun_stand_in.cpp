@@ -6,10 +6,12 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <thread>
 
 #include "base/timeouts/job.h"
+#include "cli/keep/job_shape.h"
+#include "cli/keep/other_launchers.h"
+#include "cli/keep/script_environment.h"
 #include "cli/launch/allocation_notes.h"
 #include "cli/launch/drained_nodes.h"
 #include "cli/rejoin/seats.h"
@@ -20,11 +22,9 @@
 namespace ferry::cli {
 namespace {
 
-// An MPI's own launcher starts its daemons with srun.
 bool starts_daemons(const LaunchLine& line) {
   const std::vector<std::string>& command = line.job.parts.front().command;
-  const std::string name = command.empty() ? "" : std::filesystem::path(command[0]).filename();
-  return name == "orted" || name == "prted" || name.starts_with("hydra_");
+  return !command.empty() && is_mpis_daemon(command.front());
 }
 
 bool is_one_task(const LaunchLine& line) {
@@ -59,14 +59,18 @@ Syntax::Words options_for_remaining_nodes(const LaunchLine& line) {
   return options;
 }
 
+bool has_ranks_elsewhere(const protocol::JobSpec& spec) {
+  return std::ranges::any_of(spec.first_nodes, [&](NodeId node) {
+    return spec.nodes[node].name != scheduler::own_node_name();
+  });
+}
+
 // Slurm's srun reaches only the script's own allocation, which under `ferry sbatch` all nodes but
 // one are to leave.
 bool is_on_borrowed_machine(const protocol::JobSpec& spec) {
-  const bool is_split = !scheduler::allocation_of_ferry_sbatch().empty();
-  return std::ranges::any_of(spec.first_nodes, [&](NodeId node) {
-    return !spec.nodes[node].allocation.empty() ||
-           (is_split && spec.nodes[node].name != scheduler::own_node_name());
-  });
+  if (!scheduler::allocation_of_ferry_sbatch().empty() && has_ranks_elsewhere(spec)) return true;
+  return std::ranges::any_of(spec.first_nodes,
+                             [&](NodeId node) { return !spec.nodes[node].allocation.empty(); });
 }
 
 const std::string& name_in_script(const protocol::NodeSpec& node) {
@@ -84,17 +88,24 @@ bool needs_borrowed_machines(const LaunchLine& line) {
   return std::min(asked, left) > roster->first.size();
 }
 
-// A reason is for a step that may well be an MPI job.
-[[noreturn]] void hand_to_slurm(const LaunchLine& line, const std::string& reason) {
+// For a step that ferry has no plan for. Slurm would wait for some such steps, and refuse others.
+void cancel_unless_slurm_reaches(const LaunchLine& line, const std::string& reason) {
+  const PartOptions& part = line.job.parts.front();
+  const std::string own = scheduler::own_node_name();
+  const bool is_here = is_one_task(line) && !starts_daemons(line) && part.host_file.empty() &&
+                       part.skipped_nodes == 0 && line.job.excluded_hosts.empty() &&
+                       (part.host_lists.empty() || part.host_lists == std::vector{own}) &&
+                       scheduler::nodes_of_terms().contains(own);
+  if (is_here || are_all_nodes_in_first()) return;
+  cancel_script(
+      scheduler::own_allocation(),
+      {"this step needs Slurm's srun, which no longer reaches the script's other nodes: " +
+       reason});
+  _exit(exit_failure);
+}
+
+[[noreturn]] void become_slurms_srun(const LaunchLine& line) {
   keep_unsplit_roles_across_exec();
-  if (!reason.empty() && !is_one_task(line) && !starts_daemons(line)) {
-    if (needs_borrowed_machines(line)) {
-      say("this step needs Slurm's srun, which cannot reach the script's borrowed nodes: {}",
-          reason);
-      _exit(exit_failure);
-    }
-    say("Slurm's srun runs this step, so it cannot move: {}", reason);
-  }
   const auto variables = scheduler::find_current_variables();
   for (const auto& [name, value] : variables.value_or(std::map<std::string, std::string>()))
     setenv(name.c_str(), value.c_str(), 1);
@@ -114,6 +125,23 @@ bool needs_borrowed_machines(const LaunchLine& line) {
   _exit(exit_failure);
 }
 
+// ferry cannot run this step.
+[[noreturn]] void hand_to_slurm(const LaunchLine& line, const std::string& reason) {
+  const bool may_be_mpi_job = !is_one_task(line) && !starts_daemons(line);
+  if (Result<ShapeNote> note = ShapeNote::open(); note && note->is_undecided()) {
+    if (!is_one_task(line) || starts_daemons(line)) note->keep_whole("a step needs Slurm's srun");
+  }
+  if (!scheduler::allocation_of_ferry_sbatch().empty()) {
+    cancel_unless_slurm_reaches(line, reason);
+    remove_step_hook();
+  } else if (may_be_mpi_job && needs_borrowed_machines(line)) {
+    say("this step needs Slurm's srun, which cannot reach the script's borrowed nodes: {}", reason);
+    _exit(exit_failure);
+  }
+  if (may_be_mpi_job) say("Slurm's srun runs this step, so it cannot move: {}", reason);
+  become_slurms_srun(line);
+}
+
 // Slurm packs such steps side by side into the CPUs of each node.
 bool leaves_room_for_its_like(const LaunchLine& line, const protocol::JobSpec& spec) {
   const auto cpus_per_task = line.job.parts.front().mapping.binding.units_per_rank;
@@ -121,6 +149,26 @@ bool leaves_room_for_its_like(const LaunchLine& line, const protocol::JobSpec& s
   std::uint64_t cpus = 0;
   for (const protocol::NodeSpec& node : spec.nodes) cpus += node.allocated_cpus;
   return std::uint64_t{2} * spec.rank_count() * cpus_per_task.value_or(1) <= cpus;
+}
+
+// Slurm's srun reaches the planned nodes. It takes the step if that is no MPI job, or is one of
+// many.
+void leave_small_step_to_slurm(const LaunchLine& line, const protocol::JobSpec& spec,
+                               bool keeps_other_nodes) {
+  const bool is_single = is_one_task(line) && spec.nodes.front().slots > 1 &&
+                         !(keeps_other_nodes && has_ranks_elsewhere(spec));
+  if (!is_single && !line.stand_in.has_no_mpi && !leaves_room_for_its_like(line, spec)) return;
+  if (!is_one_task(line) && !line.stand_in.has_no_mpi) {
+    say("Slurm's srun runs this step, so it cannot move: it asks for no more than half of the "
+        "CPUs, as steps side by side do");
+  }
+  if (!scheduler::allocation_of_ferry_sbatch().empty()) remove_step_hook();
+  become_slurms_srun(line);
+}
+
+void check_plan_of_stand_in(const LaunchLine& line, const Result<Plan>& plan) {
+  if (!plan) hand_to_slurm(line, plan.error().message);
+  if (starts_daemons(line)) hand_to_slurm(line, "the MPI's own launcher has started it");
 }
 
 // A terminal does not count, and nor does a pipe that has ended.
@@ -174,20 +222,21 @@ void begin_stand_in(LaunchLine& line, Syntax::Words& words) {
 void check_line_of_stand_in(const LaunchLine& line, const Result<>& read) {
   const bool is_no_launch = asks_only_for_text(line) || line.named.contains("--pty") ||
                             line.named.contains("--jobid") || !scheduler::in_allocation();
-  if (is_no_launch) hand_to_slurm(line, "");
+  if (is_no_launch) become_slurms_srun(line);
   if (!line.stand_in.refusal.empty()) hand_to_slurm(line, line.stand_in.refusal);
   if (!read) hand_to_slurm(line, read.error().message);
 }
 
+// The hook on Slurm's srun keeps the job whole if the step gets another node.
+void leave_unfit_step_to_slurm(const LaunchLine& line, const Result<Plan>& plan) {
+  check_plan_of_stand_in(line, plan);
+  leave_small_step_to_slurm(line, plan->spec, true);
+}
+
 StepTurn take_turn_as_step(LaunchLine& line, const Result<Plan>& plan) {
-  if (!plan) hand_to_slurm(line, plan.error().message);
+  check_plan_of_stand_in(line, plan);
   const protocol::JobSpec& spec = plan->spec;
-  if (starts_daemons(line)) hand_to_slurm(line, "");
-  if (!is_on_borrowed_machine(spec)) {
-    if (is_one_task(line) && spec.nodes.front().slots > 1) hand_to_slurm(line, "");
-    if (leaves_room_for_its_like(line, spec))
-      hand_to_slurm(line, "it asks for no more than half of the CPUs, as steps side by side do");
-  }
+  if (!is_on_borrowed_machine(spec)) leave_small_step_to_slurm(line, spec, false);
   line.stand_in.has_input_for_all =
       spec.rank_count() > 1 && !line.stand_in.has_input_for_rank_0 && may_have_input();
   if (line.stand_in.overlaps) return {};

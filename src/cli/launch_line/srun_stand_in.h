@@ -14,6 +14,9 @@ void begin_stand_in(LaunchLine& line, Syntax::Words& words);
 // Becomes Slurm's srun if ferry could not read the line, or lacks one of its options.
 void check_line_of_stand_in(const LaunchLine& line, const Result<>& read);
 
+// Does the same if the planned step is no cause to split the job of `ferry sbatch`.
+void leave_unfit_step_to_slurm(const LaunchLine& line, const Result<Plan>& plan);
+
 // Does the same if the planned step is one for Slurm. Otherwise waits, as Slurm's srun would, until
 // enough nodes have no other step, and names those in the line.
 struct StepTurn {

@@ -66,19 +66,6 @@ std::vector<std::string> roles_without_machine(const protocol::JobSpec& spec,
   return roles;
 }
 
-// A status would not do, since most scripts go on after a failed run. Slurm too ends a job that
-// loses a node. The wait is for its signal, before which the script must not go on.
-Error cancel_script(const std::string& first, Error loss) {
-  say("{}. A run without them could give a wrong result, so the job is cancelled", loss.message);
-  for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
-    const Result<Roster> roster = scheduler::read_roster(first);
-    if (roster && !roster->has_first) return loss;
-    std::vector<std::string> ids = roster ? roster->all_but("") : std::vector<std::string>();
-    ids.insert(ids.begin(), first);
-    std::ignore = scheduler::end_allocations(ids);
-  }
-}
-
 Result<Roster> await_machines(const protocol::JobSpec& spec) {
   for (bool has_told = false;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
     Result<Roster> roster = scheduler::read_roster(spec.agents.allocation);
@@ -87,7 +74,9 @@ Result<Roster> await_machines(const protocol::JobSpec& spec) {
     if (roster && std::getenv(carrier_variable) == nullptr) {
       other = find_run_with_files(spec, *roster);
       if (const Result<> kept = check_files_of_roles(spec, *roster); !kept)
-        return tl::unexpected(cancel_script(spec.agents.allocation, kept.error()));
+        return tl::unexpected(cancel_script(
+            spec.agents.allocation,
+            {kept.error().message + ". A run without them could give a wrong result"}));
     }
     const std::vector<std::string> roles =
         roster ? roles_without_machine(spec, *roster) : std::vector<std::string>();
@@ -154,6 +143,19 @@ void keep_identity_of_script(protocol::Part& part) {
 }
 
 }  // namespace
+
+// A status would not do, since most scripts go on after a failed run. Slurm too ends a job that
+// loses a node. The wait is for its signal, before which the script must not go on.
+Error cancel_script(const std::string& first, Error loss) {
+  say("{}, so the job is cancelled", loss.message);
+  for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
+    const Result<Roster> roster = scheduler::read_roster(first);
+    if (roster && !roster->has_first) return loss;
+    std::vector<std::string> ids = roster ? roster->all_but("") : std::vector<std::string>();
+    ids.insert(ids.begin(), first);
+    std::ignore = scheduler::end_allocations(ids);
+  }
+}
 
 Result<> seat_on_members(Plan& plan) {
   protocol::JobSpec& spec = plan.spec;

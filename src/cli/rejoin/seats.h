@@ -13,6 +13,9 @@ namespace ferry::cli {
 Result<> seat_on_members(Plan& plan);
 void release_roles_without_ranks(const protocol::JobSpec& spec);  // once the agents run
 
+// Says why, and returns only if Slurm's signal has not ended this process.
+Error cancel_script(const std::string& first, Error loss);
+
 // A grace time begins with SIGTERM to a member's steps, which ends an agent that has not yet got as
 // far as to ignore it. And another run may give a member back that this launch has chosen. Each can
 // happen once to a member, and the launch then begins again.

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "scheduler/members.h"
 #include "scheduler/slurm/commands.h"
+#include "scheduler/slurm/resources.h"
 #include "scheduler/variables.h"
 
 namespace ferry::scheduler {
@@ -70,45 +71,6 @@ bool asks_for_memory(std::string_view option) {
   return option == "--mem" || option.starts_with("--mem=") || option.starts_with("--mem-per-");
 }
 
-std::vector<std::string> options_of_this_allocation(std::string_view job) {
-  constexpr std::pair<const char*, const char*> inherited[] = {
-      {"SLURM_JOB_PARTITION", "--partition="},
-      {"SLURM_JOB_ACCOUNT", "--account="},
-      {"SLURM_JOB_QOS", "--qos="},
-      {"SLURM_JOB_RESERVATION", "--reservation="},
-      {"SLURM_MEM_PER_NODE", "--mem="},
-      {"SLURM_MEM_PER_CPU", "--mem-per-cpu="}};
-  std::vector<std::string> options;
-  for (const auto& [name, option] : inherited) {
-    if (!variable(name).empty()) options.push_back(option + variable(name));
-  }
-  // The other of the two is left over from the job that has submitted this one.
-  if (!slurm::values_in(job, "MinMemoryNode").empty())
-    std::erase(options, "--mem-per-cpu=" + variable("SLURM_MEM_PER_CPU"));
-  if (!slurm::values_in(job, "MinMemoryCPU").empty())
-    std::erase(options, "--mem=" + variable("SLURM_MEM_PER_NODE"));
-  // No variable shows these two.
-  if (std::ranges::count(slurm::values_in(job, "MinMemoryNode"), "0") > 0) {
-    std::erase_if(options, asks_for_memory);  // of the job that has submitted this one
-    options.emplace_back("--mem=0");
-  }
-  if (std::ranges::count(slurm::values_in(job, "TimeLimit"), "UNLIMITED") > 0)
-    options.emplace_back("--time=UNLIMITED");
-  // The job's CPUs count only the threads that it uses.
-  for (const std::string_view counts : slurm::values_in(job, "ReqB:S:C:T")) {
-    if (const auto threads = parse_number<std::uint32_t>(counts.substr(counts.rfind(':') + 1)))
-      options.push_back(fmt::format("--threads-per-core={}", *threads));
-  }
-  if (std::ranges::count(slurm::values_in(job, "OverSubscribe"), "NO") > 0)
-    options.emplace_back("--exclusive");
-  for (const std::string_view resources : slurm::values_in(job, "TresPerNode")) {
-    std::vector<std::string_view> kinds = split(resources, ",");
-    for (std::string_view& kind : kinds) kind.remove_prefix(kind.starts_with("gres") ? 5 : 0);
-    options.push_back(fmt::format("--gres={}", fmt::join(kinds, ",")));
-  }
-  return options;
-}
-
 // A constraint with counts, as in "big*2", says nothing of a single node.
 void note_choice_of_nodes(std::string_view job, protocol::RejoinConfig& config) {
   constexpr std::string_view none = "(null)";
@@ -145,6 +107,19 @@ std::string own_node_name() {
   return variable("SLURMD_NODENAME");
 }
 
+bool in_step() {
+  return !variable("SLURM_STEP_ID").empty();
+}
+
+int restart_count() {
+  return parse_number<int>(variable("SLURM_RESTART_COUNT")).value_or(0);
+}
+
+StepShape shape_of_new_step() {
+  return {slurm::parse_nodes(variable("SLURM_STEP_NODELIST")),
+          parse_number<std::uint32_t>(variable("SLURM_STEP_NUM_TASKS")).value_or(0)};
+}
+
 bool has_task_count() {
   return !variable("SLURM_NTASKS").empty();
 }
@@ -170,7 +145,50 @@ Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_c
 }
 
 Result<std::string> describe_own_allocation() {
-  return ask(slurm::command({"scontrol", "show", "job", slurm::job_argument(own_allocation())}));
+  return ask(slurm::details_of(own_allocation())).map(slurm::with_largest_node);
+}
+
+// The script may have changed its variables, so they count only where Slurm gives no answer.
+std::vector<std::string> options_of_terms(std::string_view job) {
+  constexpr std::array<const char*, 3> inherited[] = {
+      {"Partition", "SLURM_JOB_PARTITION", "--partition="},
+      {"Account", "SLURM_JOB_ACCOUNT", "--account="},
+      {"QOS", "SLURM_JOB_QOS", "--qos="},
+      {"Reservation", "SLURM_JOB_RESERVATION", "--reservation="},
+      {"MinMemoryNode", "SLURM_MEM_PER_NODE", "--mem="},
+      {"MinMemoryCPU", "SLURM_MEM_PER_CPU", "--mem-per-cpu="}};
+  std::vector<std::string> options;
+  for (const auto& [field, name, option] : inherited) {
+    const std::vector<std::string_view> values = slurm::values_in(job, field);
+    std::string value = job.empty() ? variable(name) : std::string(values.empty() ? "" : values[0]);
+    if (!values.empty() && asks_for_memory(option))
+      value = std::to_string(slurm::mebibytes_in(value));
+    if (!value.empty() && value != "(null)") options.push_back(option + value);
+  }
+  // With --mem-per-gpu, only the details show the memory.
+  if (const auto sizes = slurm::values_in(job, "Mem");
+      !sizes.empty() && !slurm::values_in(job, "MemPerTres").empty()) {
+    std::erase_if(options, asks_for_memory);
+    options.push_back(fmt::format("--mem={}", sizes.front()));
+  }
+  if (std::ranges::count(slurm::values_in(job, "TimeLimit"), "UNLIMITED") > 0)
+    options.emplace_back("--time=UNLIMITED");
+  // The job's CPUs count only the threads that it uses.
+  for (const std::string_view counts : slurm::values_in(job, "ReqB:S:C:T")) {
+    if (const auto threads = parse_number<std::uint32_t>(counts.substr(counts.rfind(':') + 1)))
+      options.push_back(fmt::format("--threads-per-core={}", *threads));
+  }
+  // A job with whole nodes has all their CPUs and GPUs, and its requests name those. With
+  // --exclusive, Slurm 22.05 would miscount a node that the job has given up.
+  if (const std::string resources = slurm::resources_of_node(job); !resources.empty())
+    options.push_back("--gres=" + resources);
+  return options;
+}
+
+std::set<std::string> nodes_of_terms() {
+  const std::string terms = variable(terms_variable);
+  const std::vector<std::string_view> lists = slurm::values_in(terms, "NodeList");
+  return slurm::parse_nodes(lists.empty() ? "" : lists.front());
 }
 
 // The user's own options come last, and so override the others. But sbatch refuses two kinds of
@@ -180,7 +198,7 @@ void note_terms_of_allocation(protocol::JobSpec& spec) {
   std::string job = allocation_of_ferry_sbatch().empty() ? "" : variable(terms_variable);
   if (job.empty()) job = describe_own_allocation().value_or("");
   note_choice_of_nodes(job, spec.rejoin_config);
-  std::vector<std::string> inherited = options_of_this_allocation(job);
+  std::vector<std::string> inherited = options_of_terms(job);
   if (std::ranges::any_of(options, asks_for_memory)) std::erase_if(inherited, asks_for_memory);
   options.insert(options.begin(), inherited.begin(), inherited.end());
   std::map<std::string, std::uint32_t> cpus = cpus_of_this_allocation();

@@ -36,20 +36,11 @@ Question<ByNode<T>> field_of(std::span<const std::string> nodes, std::string_vie
   });
 }
 
-// From a line such as "KillWait = 30 sec".
-std::string_view setting_in(std::string_view settings, std::string_view name) {
-  for (const std::string_view line : split(settings, "\n")) {
-    const std::vector<std::string_view> words = split(line, " =");
-    if (words.size() >= 2 && words[0] == name) return words[1];
-  }
-  return {};
-}
-
 Settings parse_settings(std::string_view text) {
-  const auto kill_wait = parse_number<std::uint16_t>(setting_in(text, "KillWait"));
+  const auto kill_wait = parse_number<std::uint16_t>(slurm::setting_in(text, "KillWait"));
   return {has_any(split(text, " ,\n"), {"OverMemoryKill"}), munge_socket_in(text),
           std::chrono::seconds(kill_wait.value_or(0)),
-          signals_every_process(setting_in(text, "ProctrackType"), read_cgroup_settings())};
+          signals_every_process(slurm::setting_in(text, "ProctrackType"), read_cgroup_settings())};
 }
 
 }  // namespace
@@ -76,9 +67,9 @@ Question<ByNode<NodeState>> states_of(std::span<const std::string> nodes) {
 Question<StepSettings> step_settings() {
   return read_as<StepSettings>(
       slurm::command({"scontrol", "show", "config"}), [](std::string_view text) {
-        const std::string_view tracking = setting_in(text, "ProctrackType");
+        const std::string_view tracking = slurm::setting_in(text, "ProctrackType");
         return StepSettings{
-            .kills_on_bad_exit = parse_number<int>(setting_in(text, "KillOnBadExit")) > 0,
+            .kills_on_bad_exit = parse_number<int>(slurm::setting_in(text, "KillOnBadExit")) > 0,
             .kills_leftovers = tracking == "proctrack/cgroup" || tracking == "proctrack/pgid",
             .kill_wait = parse_settings(text).kill_wait};
       });
@@ -91,7 +82,8 @@ Question<ByNode<std::string>> addresses_of(std::span<const std::string> nodes) {
 Question<Duration> time_of_ended_jobs_in_queue() {
   return read_as<Duration>(
       slurm::command({"scontrol", "show", "config"}), [](std::string_view text) {
-        return std::chrono::seconds(parse_number<int>(setting_in(text, "MinJobAge")).value_or(1));
+        return std::chrono::seconds(
+            parse_number<int>(slurm::setting_in(text, "MinJobAge")).value_or(1));
       });
 }
 

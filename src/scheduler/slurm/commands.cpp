@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/hostlist.h"
 #include "base/text.h"
@@ -10,20 +11,32 @@
 
 namespace ferry::scheduler::slurm {
 
-Question<std::string> command(const std::vector<std::string>& arguments) {
+namespace {
+
+// A default such as SQUEUE_PARTITION would hide the job from the command, and SBATCH_WAIT would
+// hold up a request. A site may demand a key for its accounts.
+bool is_users_default(std::string_view name) {
+  return name != "SBATCH_WCKEY" &&
+         std::ranges::any_of(split("SQUEUE_ SINFO_ SCANCEL_ SCONTROL_ SBATCH_ SLURM_HOSTFILE", " "),
+                             [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
+}  // namespace
+
+Question<std::string> command(const std::vector<std::string>& arguments,
+                              bool (*keeps)(std::string_view name)) {
   std::vector<std::string> line = {"env"};
-  // A default such as SQUEUE_PARTITION would hide the job from the command.
   for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view text = *entry;
-    if (text.starts_with("SQUEUE_") || text.starts_with("SINFO_") || text.starts_with("SCANCEL_"))
-      line.push_back(fmt::format("--unset={}", text.substr(0, text.find('='))));
+    const std::string_view name(*entry, std::strcspn(*entry, "="));
+    if (is_users_default(name) && (keeps == nullptr || !keeps(name)))
+      line.push_back(fmt::format("--unset={}", name));
   }
   // When a job shrinks, scontrol leaves two scripts in its working directory, if it can write
   // there.
   if (arguments.at(1) == "update") line.emplace_back("--chdir=/proc");
   line.emplace_back("SLURM_TIME_FORMAT=%s");
   line.insert(line.end(), arguments.begin(), arguments.end());
-  return output_of(std::move(line));
+  return with_deadline(output_of(std::move(line)));
 }
 
 Question<> order(const std::vector<std::string>& arguments) {
@@ -54,6 +67,10 @@ Question<std::string> description_of(const std::string& allocation) {
                    });
 }
 
+Question<std::string> details_of(const std::string& allocation) {
+  return command({"scontrol", "show", "job", job_argument(allocation), "--details"});
+}
+
 std::string job_argument(const std::string& allocation) {
   const bool names_array =
       allocation == variable("SLURM_JOB_ID") && allocation == variable("SLURM_ARRAY_JOB_ID");
@@ -71,6 +88,22 @@ std::vector<std::string_view> values_in(std::string_view output, std::string_vie
       values.push_back(word.substr(name.size() + 1));
   }
   return values;
+}
+
+std::string_view setting_in(std::string_view settings, std::string_view name) {
+  for (const std::string_view line : split(settings, "\n")) {
+    const std::vector<std::string_view> words = split(line, " =");
+    if (words.size() >= 2 && words[0] == name) return words[1];
+  }
+  return {};
+}
+
+std::string value_of_option(std::span<const std::string> options, std::string_view start) {
+  std::string value;
+  for (const std::string& option : options) {
+    if (option.starts_with(start)) value = option.substr(start.size());
+  }
+  return value;
 }
 
 std::vector<std::vector<std::string_view>> rows_of_jobs(std::string_view output) {

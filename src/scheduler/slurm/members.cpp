@@ -12,6 +12,7 @@
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 #include "scheduler/slurm/commands.h"
+#include "scheduler/split.h"
 #include "scheduler/variables.h"
 
 namespace ferry::scheduler {
@@ -40,16 +41,32 @@ std::optional<Duration> length_of(std::string_view text) {
   return seconds > 0 ? std::optional(std::chrono::seconds(seconds)) : std::nullopt;
 }
 
-// A script on a node of its own may have more time than the members' partition gives.
-std::optional<Duration> longest_time_in(std::span<const std::string> options) {
-  std::string partition;
-  for (const std::string& option : options) {
-    if (option.starts_with("--partition=")) partition = option;
-  }
-  if (partition.empty()) return std::nullopt;
-  return length_of(
-      ask(slurm::command({"sinfo", "--noheader", "--summarize", "--format=%l", partition}))
-          .value_or(""));
+// A script on a node of its own may have more time than the members' partition or account gives.
+Result<Duration> longest_time_in(std::span<const std::string> options) {
+  const std::string partition = slurm::value_of_option(options, "--partition=");
+  if (partition.empty()) return timeouts::longest_member;
+  const std::string limit = FERRY_TRY(ask(slurm::command(
+      {"sinfo", "--noheader", "--summarize", "--format=%l", "--partition=" + partition})));
+  Duration longest = length_of(limit).value_or(timeouts::longest_member);
+  if (!FERRY_TRY(facts_of_site()).limits_jobs) return longest;
+  return std::min(longest, FERRY_TRY(limits_for(options)).longest_job.value_or(longest));
+}
+
+Result<Question<std::string>> submission_of_member(const std::string& first, const Roster& roster,
+                                                   Request request, std::size_t peers) {
+  request.warns = false;
+  request.options.insert(request.options.begin(), "--chdir=/");
+  request.command = {own_executable(),     "keep", "--node-for", first, "--peers",
+                     std::to_string(peers)};
+  // Slurm does not show when the grace time of a job without a time limit ends.
+  std::erase(request.options, "--time=UNLIMITED");
+  request.ends_at = std::min(roster.first_ends_at, Clock::now() + timeouts::longest_member);
+  if (!allocation_of_ferry_sbatch().empty() && nodes_of_terms().contains(own_node_name()))
+    return submit(request);
+  static std::optional<Duration> longest;  // a script's requests all have the same terms
+  if (!longest) longest = FERRY_TRY(longest_time_in(request.options));
+  request.ends_at = std::min(request.ends_at, Clock::now() + *longest);
+  return submit(request);
 }
 
 }  // namespace
@@ -134,7 +151,7 @@ Roster parse_roster(std::string_view squeue, const std::string& first) {
       Member& member = roster.members.emplace_back(std::string(fields[id]),
                                                    std::string(fields[name].substr(prefix.size())));
       if (fields[reason] != "None") member.reason = fields[reason];
-      if (fields[state] != "RUNNING" && fields[state] != "SUSPENDED") continue;
+      if (fields[state] == "PENDING" || fields[state] == "CONFIGURING") continue;
       member.node = fields[nodes];
       member.began = instant_of(fields[start]);
       member.ends_at = instant_of(fields[end]);
@@ -169,22 +186,32 @@ Result<Roster> read_roster(const std::string& first) {
   return ask(roster_of(first));
 }
 
+Result<Roster> await_roster(const std::string& first) {
+  return patiently([&] { return read_roster(first); });
+}
+
 Result<std::string> request_member(const std::string& first, const Roster& roster,
                                    const std::string& role, Request request, std::size_t peers) {
   request.name = name_of_member(first, role);
-  request.warns = false;
-  request.options.insert(request.options.begin(), "--chdir=/");
-  request.command = {own_executable(),     "keep", "--node-for", first, "--peers",
-                     std::to_string(peers)};
-  // Slurm does not show when the grace time of a job without a time limit ends.
-  std::erase(request.options, "--time=UNLIMITED");
-  request.ends_at =
-      std::min(roster.first_ends_at,
-               Clock::now() + longest_time_in(request.options).value_or(timeouts::longest_member));
-  const std::string output = FERRY_TRY(ask(submit(request)));
+  const std::string output = FERRY_TRY(
+      submission_of_member(first, roster, std::move(request), peers).and_then(ask<std::string>));
   const auto rows = slurm::rows_of_jobs(output);
   if (rows.empty()) return fail("sbatch names no job: {}", output);
   return std::string(split(rows.back().front(), ";").front());
+}
+
+Result<> test_request_for_member(const std::string& first, const Roster& roster, Request request) {
+  request.name = name_of_member(first, "");
+  request.options.emplace_back("--test-only");
+  return insist([&]() -> Result<> {
+    FERRY_TRY(submission_of_member(first, roster, request, 1).and_then(ask<std::string>));
+    return {};
+  });
+}
+
+bool is_held_by_limit(std::string_view reason) {
+  return std::ranges::any_of(split("Assoc QOS Partition Max JobHeld Invalid BadConstraints", " "),
+                             [&](std::string_view start) { return reason.starts_with(start); });
 }
 
 Result<> check_sole_use(const std::string& first, const std::string& machine, Duration since) {
@@ -232,10 +259,10 @@ Result<bool> do_others_wait_for(const std::string& first, const std::set<std::st
       {"squeue", "--all", "--noheader", "--states=PENDING", "--format=%A %j %r",
        fmt::format("--partition={}", fmt::join(std::set(names.begin(), names.end()), ","))})));
   // These reasons keep a job waiting even if nodes are free.
-  constexpr std::array others = {"Dependency", "JobHeld", "BeginTime", "JobArray",
-                                 "Assoc",      "QOS",     "Partition"};
+  constexpr std::array others = {"Dependency", "BeginTime", "JobArray", "Licenses", "held"};
   return std::ranges::any_of(slurm::rows_of_jobs(waiting), [&](const auto& words) {
     return words.size() > 2 && !words[1].starts_with(name_of_member(first, "")) &&
+           !is_held_by_limit(words.back()) &&
            std::ranges::none_of(others, [&](auto each) { return words.back().starts_with(each); });
   });
 }
@@ -249,6 +276,11 @@ Result<> end_allocations(const std::vector<std::string>& allocations) {
   std::vector<std::string> scancel = {"scancel", "--quiet"};
   std::ranges::transform(allocations, std::back_inserter(scancel), slurm::job_argument);
   return allocations.empty() ? Result<>() : ask(slurm::order(scancel));
+}
+
+Result<> end_members_of(const std::string& first) {
+  const std::vector<std::string> members = FERRY_TRY(await_roster(first)).all_but("");
+  return insist([&] { return end_allocations(members); });
 }
 
 Result<> end_lingering_steps(const std::string& step_name) {

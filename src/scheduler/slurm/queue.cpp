@@ -109,17 +109,14 @@ bool includes_job(std::span<const Suspended> allocations, const protocol::JobSpe
 }
 
 Question<std::string> submit(const Request& request) {
-  std::vector<std::string> arguments = {"sbatch",
-                                        "--parsable",
-                                        "--job-name=" + request.name,
-                                        request.machine
-                                            ? "--nodelist=" + *request.machine
-                                            : "--exclude=" + compress_hostlist(request.excluded),
-                                        "--nodes=1",
-                                        "--ntasks=1",
-                                        "--no-requeue",
-                                        "--export=ALL",
-                                        "--output=/dev/null"};
+  std::vector<std::string> arguments = {
+      "sbatch",       "--parsable",   "--job-name=" + request.name, "--nodes=1", "--ntasks=1",
+      "--no-requeue", "--export=ALL", "--output=/dev/null"};
+  if (request.machine) {
+    arguments.push_back("--nodelist=" + *request.machine);
+  } else if (!request.excluded.empty()) {
+    arguments.push_back("--exclude=" + compress_hostlist(request.excluded));
+  }
   if (request.cpus > 0) arguments.push_back(fmt::format("--cpus-per-task={}", request.cpus));
   if (request.ends_at != never) {
     const auto left = std::chrono::ceil<std::chrono::minutes>(request.ends_at - Clock::now());
@@ -135,7 +132,7 @@ Question<std::string> submit(const Request& request) {
   std::ranges::copy(request.options, std::back_inserter(arguments));
   arguments.emplace_back("--wrap=exec");
   for (const std::string& word : request.command) arguments.back() += " " + quoted_for_shell(word);
-  return output_of(std::move(arguments));
+  return slurm::command(arguments);
 }
 
 // Slurm refuses until its accounting has recorded the last change. Without slurmdbd, version 22.05
@@ -154,6 +151,17 @@ Question<> shrink(const std::string& allocation, const std::set<std::string>& ke
   return follow_up(
       read_as<void>(queue_with(allocation), check),
       [order](const Result<>& may_shrink) { return may_shrink ? order : Question<>(); });
+}
+
+// One failure may be a controller's last moment, and the next its first.
+Result<> insist(const std::function<Result<>()>& give_order) {
+  constexpr int attempts = 3;
+  for (int attempt = 1;; ++attempt) {
+    Result<> outcome = give_order();
+    if (outcome || attempt == attempts) return outcome;
+    std::this_thread::sleep_for(attempt * timeouts::slurm_retry_min);
+    FERRY_TRY(patiently([] { return ask(own_jobs({"--format=%A"})); }));
+  }
 }
 
 Result<> cancel_by_name(const std::set<std::string>& names, bool running_ones_too) {

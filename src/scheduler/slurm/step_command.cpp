@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <cmath>
 #include <set>
 
 #include "base/hostlist.h"
@@ -11,21 +10,15 @@
 #include "scheduler/munge.h"
 #include "scheduler/node_variables.h"
 #include "scheduler/slurm/commands.h"
+#include "scheduler/slurm/resources.h"
 #include "scheduler/steps.h"
 #include "scheduler/variables.h"
 
 namespace ferry::scheduler {
 namespace {
 
+using slurm::mebibytes_in;
 using slurm::values_in;
-
-// Slurm writes a size as in 250M or 1.50G.
-std::uint64_t mebibytes_in(std::string_view size) {
-  const std::size_t unit = size.empty() ? size.npos : std::string_view("MGT").find(size.back());
-  if (unit == size.npos) return 0;
-  const double count = std::strtod(std::string(size).c_str(), nullptr);
-  return static_cast<std::uint64_t>(std::ldexp(count, 10 * static_cast<int>(unit)));
-}
 
 // Threads that the job does not use count among its CPUs, but bring no memory. The details show
 // that, as in "CPU_IDs=0-3,8 Mem=500".
@@ -45,8 +38,7 @@ std::uint64_t mebibytes_per_cpu(std::string_view job, std::uint64_t asked) {
 // site's default, a shell outside the allocation has none, and a job inherits those of the job that
 // has submitted it.
 std::vector<std::string> memory_variables(const std::string& allocation) {
-  const auto answer = ask(
-      slurm::command({"scontrol", "show", "job", slurm::job_argument(allocation), "--details"}));
+  const auto answer = ask(slurm::details_of(allocation));
   if (!answer) {
     if (variable("SLURM_JOB_ID") != allocation) return {};
     return {"FERRY_SLURM_MEM_PER_NODE=" + variable("SLURM_MEM_PER_NODE"),
@@ -71,9 +63,7 @@ std::vector<std::string> memory_variables(const std::string& allocation) {
 std::optional<std::string> option_for_all_gpus(const std::string& allocation) {
   const bool is_per_task = !variable("SLURM_GPUS_PER_TASK").empty();
   if (!is_per_task && variable("SLURM_GPUS").empty()) return std::nullopt;
-  const std::string job =
-      ask(slurm::command({"scontrol", "show", "job", slurm::job_argument(allocation), "--details"}))
-          .value_or("");
+  const std::string job = ask(slurm::details_of(allocation)).value_or("");
   std::set<unsigned> counts;
   for (std::string_view gres : values_in(job, "GRES")) {
     gres = gres.substr(std::min(gres.find("gpu:"), gres.size()));
@@ -141,6 +131,7 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
   const std::string job = agents.allocation + (component ? fmt::format("+{}", *component) : "");
   std::ranges::move(memory_variables(job), std::back_inserter(arguments));
   arguments.push_back(describe_own_variables());
+  arguments.emplace_back("FERRY_OWN_STEP=1");  // for the stand-in and the hook in packaging
   arguments.insert(
       arguments.end(),
       {"SLURM_JOB_ID=" + agents.allocation, "srun", "--job-name=" + agents.step_name,

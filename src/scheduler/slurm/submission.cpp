@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/fd.h"
 #include "base/installation.h"
 #include "base/restart.h"
 #include "base/shell_quoting.h"
@@ -13,6 +14,7 @@
 #include "base/text.h"
 #include "scheduler/members.h"
 #include "scheduler/slurm/commands.h"
+#include "scheduler/variables.h"
 
 namespace ferry::scheduler {
 namespace {
@@ -21,11 +23,12 @@ namespace {
 constexpr std::string_view submit_flags =
     "consolidate-segments contiguous exclusive external get-user-env help hold ignore-pbs nice "
     "no-kill no-requeue oom-kill-step overcommit oversubscribe parsable propagate quiet reboot "
-    "requeue spread-job spread-segments stepmgr test-only usage use-min-nodes verbose version wait";
+    "requeue resv-ports spread-job spread-segments stepmgr test-only usage use-min-nodes verbose "
+    "version wait";
 constexpr std::string_view letters_of_flags = "HhOQsVvW";
 constexpr std::string_view names_of_letters =
     "A=account a=array b=begin D=chdir d=dependency e=error H=hold i=input J=job-name M=clusters "
-    "o=output Q=quiet t=time v=verbose W=wait x=exclude";
+    "o=output Q=quiet t=time V=version v=verbose W=wait x=exclude";
 
 // These say what becomes of the script, and all others what its nodes are like.
 constexpr std::string_view options_of_script =
@@ -61,11 +64,18 @@ bool read_letters(const std::string& word, std::vector<SubmitOption>& options) {
   return false;
 }
 
+// A site's plugins add options. The help lists each, with "=" if it takes a value.
+bool is_flag_of_plugin(const std::string& word) {
+  static const std::string help = ask(slurm::command({"sbatch", "--help"})).value_or("");
+  const std::size_t start = std::min(help.find("provided by plugins"), help.size());
+  return std::ranges::count(split(std::string_view(help).substr(start), " [\n"), word) > 0;
+}
+
 bool read_long_option(const std::string& word, std::vector<SubmitOption>& options) {
   const std::size_t equals = word.find('=');
   options.push_back(
       {word.substr(2, equals - 2), equals == word.npos ? "" : word.substr(equals + 1), {word}});
-  return equals == word.npos && !is_among(options.back(), submit_flags);
+  return equals == word.npos && !is_among(options.back(), submit_flags) && !is_flag_of_plugin(word);
 }
 
 }  // namespace
@@ -99,6 +109,44 @@ Result<SubmitLine> parse_submit_line(std::span<const std::string> words) {
   return line;
 }
 
+bool asks_only_for_text(const SubmitLine& line) {
+  return line.find("version") != nullptr || line.find("usage") != nullptr;
+}
+
+// A value after ALL may replace one of ferry's, and a login's variables may.
+bool exports_all_variables(const SubmitLine& line) {
+  std::string list = variable("SBATCH_EXPORT");
+  bool has_others = !variable("SBATCH_GET_USER_ENV").empty();
+  for (const SubmitOption& option : line.options) {
+    if (option.name == "export") list += "," + option.value;
+    has_others |= option.name != "export" && is_among(option, "export-file get-user-env");
+  }
+  const std::vector<std::string_view> names = split(list, ",");
+  const auto is_restricted = [](std::string_view name) {
+    return name.starts_with("PATH=") || name == "NONE" || name == "NIL";
+  };
+  const SubmitOption* last = line.find("export");
+  const bool has_all = names.empty() || (names.front() == "ALL" &&
+                                         (last == nullptr || last->value.starts_with("ALL")));
+  return has_all && !has_others && std::ranges::none_of(names, is_restricted);
+}
+
+std::string find_script(const std::string& name) {
+  if (name.find('/') != name.npos || access(name.c_str(), F_OK) == 0) return name;
+  const std::string directories = variable("PATH");
+  for (const std::string_view directory : split(directories, ":")) {
+    std::string path = fmt::format("{}/{}", directory, name);
+    if (access(path.c_str(), R_OK) == 0) return path;
+  }
+  return name;
+}
+
+bool has_foreign_directives(std::string_view script) {
+  return std::ranges::any_of(split(script, "\n"), [](std::string_view line) {
+    return line.starts_with("#PBS") || line.starts_with("#BSUB");
+  });
+}
+
 std::vector<std::string> directive_lines(std::string_view script) {
   constexpr std::string_view mark = "#SBATCH";
   std::vector<std::string> lines;
@@ -127,20 +175,26 @@ std::vector<std::string> words_for_nodes(const SubmitLine& line, const std::stri
       words.insert(words.end(), option.words.begin(), option.words.end());
   }
   const SubmitOption* excluded = line.find("exclude");
-  words.push_back("--exclude=" + scripts_node + (excluded != nullptr ? "," + excluded->value : ""));
+  std::string nodes = excluded != nullptr ? excluded->value : "";
+  if (nodes.find('/') != nodes.npos) nodes = read_file(nodes).value_or(nodes);
+  std::vector<std::string_view> lists = split(nodes, " \t\r\n");
+  lists.insert(lists.begin(), scripts_node);
+  words.push_back(fmt::format("--exclude={}", fmt::join(lists, ",")));
   return words;
 }
 
-// [{R|B}:]SIGNAL[@SECONDS]
-std::optional<Warning> warning_of(const SubmitLine& line) {
+std::string signal_option(const SubmitLine& line) {
   const SubmitOption* option = line.find("signal");
-  if (option == nullptr) return std::nullopt;
-  const std::size_t start = option->value.rfind(':') + 1;
-  const std::vector<std::string_view> words =
-      split(std::string_view(option->value).substr(start), "@");
+  return option != nullptr ? option->value : variable("SBATCH_SIGNAL");
+}
+
+// [{R|B}:]SIGNAL[@SECONDS]
+std::optional<Warning> parse_warning(std::string_view value) {
+  const std::size_t start = value.rfind(':') + 1;
+  const std::vector<std::string_view> words = split(value.substr(start), "@");
   if (words.empty()) return std::nullopt;
   const int seconds = words.size() > 1 ? parse_number<int>(words[1]).value_or(0) : 60;
-  return Warning{std::string(words[0]), option->value.find_first_of("Bb") < start,
+  return Warning{std::string(words[0]), value.find_first_of("Bb") < start,
                  std::chrono::seconds(seconds)};
 }
 
@@ -151,11 +205,10 @@ Result<> send_warning(const std::string& allocation, const Warning& warning) {
   return ask(slurm::order(scancel));
 }
 
-Error become_submission(std::vector<std::string> words, int script,
-                        std::span<const std::string> arguments) {
+Error become_submission(std::vector<std::string> words, std::span<const std::string> operands) {
   words.insert(words.begin(), "sbatch");
-  words.push_back(fmt::format("/dev/fd/{}", script));
-  words.insert(words.end(), arguments.begin(), arguments.end());
+  if (!operands.empty() && operands.front().starts_with('-')) words.emplace_back("--");
+  words.insert(words.end(), operands.begin(), operands.end());
   execvp(words.front().c_str(), pointers_to(words).data());
   return {fmt::format("cannot run sbatch: {}", std::strerror(errno))};
 }
@@ -185,11 +238,17 @@ Result<std::string> submit_probe(const std::string& first, std::vector<std::stri
                 "--export=ALL", "--output=/dev/null",
                 fmt::format("--wrap=exec {} keep --describe-to {}",
                             quoted_for_shell(own_executable()), quoted_for_shell(output))});
-  return ask(output_of(std::move(words)));
+  // The user's defaults count, unless they are about the script.
+  return ask(slurm::command(words, [](std::string_view name) {
+    constexpr std::string_view of_script =
+        "SBATCH_ARRAY_INX SBATCH_CLUSTERS SBATCH_ERROR SBATCH_INPUT SBATCH_SIGNAL SBATCH_WAIT";
+    return std::ranges::count(split(of_script, " "), name) == 0;
+  }));
 }
 
 Result<> requeue(const std::string& allocation) {
-  return ask(slurm::order({"scontrol", "requeue", slurm::job_argument(allocation)}));
+  const Question<> order = slurm::order({"scontrol", "requeue", slurm::job_argument(allocation)});
+  return insist([&] { return ask(order); });
 }
 
 }  // namespace ferry::scheduler

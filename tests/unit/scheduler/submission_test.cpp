@@ -30,9 +30,10 @@ TEST(Submission, AScriptWithItsOwnNodeSharesOnlyTheAccountWithTheOthers) {
 }
 
 TEST(Submission, TheLastSignalCounts) {
-  const Warning warning = warning_of(line_of({"--signal=TERM", "--signal", "B:USR1@90"})).value();
+  const Warning warning =
+      parse_warning(signal_option(line_of({"--signal=TERM", "--signal", "B:USR1@90"}))).value();
   EXPECT_TRUE(warning.signal == "USR1" && warning.is_for_script && warning.lead == 90s);
-  EXPECT_FALSE(warning_of(line_of({"--signal=ABRT"})).value().is_for_script);
+  EXPECT_FALSE(parse_warning("ABRT").value().is_for_script);
 }
 
 }  // namespace

@@ -1,0 +1,103 @@
+#include "cli/keep/job_shape.h"
+
+#include <fcntl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "base/installation.h"
+#include "base/log.h"
+#include "base/spawn.h"
+#include "cli/keep/script_environment.h"
+#include "cli/launch/allocation_notes.h"
+#include "scheduler/allocation.h"
+#include "scheduler/members.h"
+#include "scheduler/variables.h"
+
+namespace ferry::cli {
+namespace {
+
+constexpr const char* shape_subject = "shape";
+
+// A job that is requeued keeps its id, and two clusters may share a home.
+std::string heading(Shape shape, int starts_ago = 0) {
+  constexpr std::array names{"undecided", "staged", "whole", "splitting", "split"};
+  return fmt::format("{} {} {}\n", scheduler::variable("SLURM_CLUSTER_NAME"),
+                     scheduler::restart_count() - starts_ago,
+                     names.at(static_cast<std::size_t>(shape)));
+}
+
+void say_that_job_is_whole(std::string_view reason) {
+  say("the job stays in one allocation, so a preemption ends it: {}", reason);
+}
+
+// It leaves at once for a process that is nobody's child, since a script may wait for all of its
+// own. That one has the lock until it has decided.
+Result<> start_tender(const ShapeNote& note) {
+  const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
+  const pid_t pid = FERRY_TRY(
+      spawn({{own_executable(), "keep", "--tend"}, {note.lock(), nothing.get(), STDERR_FILENO}}));
+  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  return {};
+}
+
+}  // namespace
+
+Result<ShapeNote> ShapeNote::open() {
+  if (!is_script_of_ferry_sbatch()) return ShapeNote();
+  Fd lock = FERRY_TRY(open_allocation_note(scheduler::own_allocation(), "shape-lock"));
+  struct flock all{.l_type = F_WRLCK};
+  // Where the file system has no locks, no launch can have split the job either.
+  if (TEMP_FAILURE_RETRY(fcntl(lock.get(), F_OFD_SETLKW, &all)) != 0)
+    return fail_errno("cannot lock a file in $FERRY_HOME");
+  return ShapeNote(std::move(lock));
+}
+
+ShapeNote::ShapeNote(Fd lock) : lock_(std::move(lock)), shape_(Shape::undecided) {
+  const std::string first = scheduler::own_allocation();
+  const std::string text = read_allocation_note(first, shape_subject);
+  has_waited_in_vain_ = text.starts_with(heading(Shape::splitting, 1));
+  for (const Shape shape : {Shape::staged, Shape::whole, Shape::splitting, Shape::split}) {
+    if (text.starts_with(heading(shape))) shape_ = shape;
+  }
+  if (shape_ != Shape::splitting && shape_ != Shape::split) return;
+  setenv(scheduler::sbatch_variable, first.c_str(), 1);
+  setenv(scheduler::terms_variable, text.substr(heading(shape_).size()).c_str(), 1);
+}
+
+Result<> ShapeNote::write(Shape shape, const std::string& terms) {
+  FERRY_TRY(
+      write_allocation_note(scheduler::own_allocation(), shape_subject, heading(shape) + terms));
+  shape_ = shape;
+  return {};
+}
+
+void ShapeNote::keep_whole(std::string_view reason) {
+  if (shape_ == Shape::whole || shape_ == Shape::split) return;
+  say_that_job_is_whole(reason);
+  if (const Result<> noted = write(Shape::whole); !noted) say("{}", noted.error().message);
+}
+
+Shape learn_shape() {
+  if (!scheduler::allocation_of_ferry_sbatch().empty()) return Shape::split;
+  const Result<ShapeNote> note = ShapeNote::open();
+  if (!note) return Shape::whole;
+  if (note->is_undecided()) return Shape::undecided;
+  return note->shape() == Shape::whole ? Shape::whole : Shape::split;
+}
+
+Shape decide_shape() {
+  const auto decide = []() -> Result<bool> {
+    if (ShapeNote note = FERRY_TRY(ShapeNote::open()); note.is_undecided()) {
+      if (scheduler::in_step()) note.keep_whole("its first launch is within a step");
+      if (note.is_undecided()) FERRY_TRY(start_tender(note));
+    }
+    ShapeNote note = FERRY_TRY(ShapeNote::open());
+    if (note.is_undecided()) note.keep_whole("`ferry keep --tend` has ended too soon");
+    return note.shape() == Shape::split || note.shape() == Shape::splitting;
+  };
+  const Result<bool> is_split = decide();
+  if (!is_split) say_that_job_is_whole(is_split.error().message);
+  return is_split == true ? Shape::split : Shape::whole;
+}
+
+}  // namespace ferry::cli

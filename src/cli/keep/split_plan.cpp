@@ -1,0 +1,107 @@
+#include "cli/keep/split_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace ferry::cli {
+namespace {
+
+using enum SplitPlan::Way;
+
+constexpr std::string_view launchers = "mpirun mpiexec mpiexec.hydra srun";
+
+bool is_one_of(std::string_view word, std::string_view names) {
+  return std::ranges::count(split(names, " "), word) > 0;
+}
+
+struct ScriptLine {
+  std::string_view text;
+  std::vector<std::string_view> words = split(text, " \t\r;|&()`'\"=,[]");
+
+  bool names(std::string_view commands) const {
+    return std::ranges::any_of(words, [&](auto word) { return is_one_of(word, commands); });
+  }
+
+  bool contains(std::string_view pieces) const {
+    return std::ranges::any_of(split(pieces, " "),
+                               [&](auto piece) { return text.find(piece) != text.npos; });
+  }
+};
+
+std::optional<std::string_view> find_other_launcher(const ScriptLine& line,
+                                                    const std::set<std::string>& others) {
+  constexpr std::string_view without_stand_in =
+      "mpirun.openmpi mpirun.mpich mpiexec.openmpi mpiexec.mpich orterun prterun mpirun_rsh ibrun "
+      "ssh pdsh pdcp clush";
+  for (const std::string_view word : line.words) {
+    const std::string_view name = word.substr(word.rfind('/') + 1);
+    const bool bypasses = name != word || others.contains(std::string(name));
+    if (is_one_of(name, without_stand_in) ||
+        (bypasses && (is_one_of(name, launchers) || name == "sbcast")))
+      return word;
+  }
+  return std::nullopt;
+}
+
+// Only in bash do the stand-ins stay first on PATH.
+const char* find_need_after_launch(const ScriptLine& line, bool is_bash) {
+  if (!is_bash && line.names("module PATH")) return "changes its PATH after a launch";
+  if (line.names("squeue scontrol sacct") && line.contains("%D %N %C NumNodes NumCPUs NodeList"))
+    return "asks Slurm for the job's size after a launch";
+  if (line.names("srun") && line.contains("%t %n %N"))
+    return "has a step with a file for each task";
+  return nullptr;
+}
+
+const char* find_reason_to_move_out(const SplitFacts& facts) {
+  if (facts.do_others_wait || facts.has_waited_in_vain) return "other jobs wait for nodes";
+  if (facts.site.hides_jobs) return "Slurm does not show whether other jobs wait for nodes";
+  if (!facts.job.can_be_requeued) return "the job could not be requeued if others got its nodes";
+  if (facts.has_node_out_of_service) return "Slurm would not give one of the nodes again";
+  if (facts.limits.more_jobs && *facts.limits.more_jobs + 1 < facts.job.nodes.size())
+    return "the user may not run a job on each node";
+  if (facts.has_staged_files) return "the script has put files on its nodes";
+  if (facts.site.has_prolog || facts.site.has_epilog || facts.site.has_private_directories)
+    return "the site prepares or cleans the nodes for each job";
+  return nullptr;
+}
+
+}  // namespace
+
+SplitPlan judge_script(std::string_view script, const std::set<std::string>& other_launchers) {
+  const bool is_bash = ScriptLine{script.substr(0, script.find('\n'))}.contains("bash");
+  SplitPlan plan;
+  bool has_launched = false;
+  for (const std::string_view text : split(script, "\n")) {
+    const ScriptLine line{text.substr(0, text.find(" #"))};
+    if (line.words.empty() || line.words.front().starts_with('#')) continue;
+    if (const auto word = find_other_launcher(line, other_launchers))
+      return {stays_whole, fmt::format("the script runs {}, which is not ferry's", *word)};
+    if (const char* need = has_launched ? find_need_after_launch(line, is_bash) : nullptr)
+      return {stays_whole, fmt::format("the script {}", need)};
+    if (line.names("scp rsync") && line.contains(":"))
+      plan = {moves_out, "the script may have put files on its nodes"};
+    has_launched |= line.names(launchers) || line.names("ferry");
+  }
+  return plan;
+}
+
+SplitPlan plan_split(const SplitFacts& facts) {
+  const scheduler::JobFacts& job = facts.job;
+  if (job.is_heterogeneous) return {stays_whole, "it is heterogeneous"};
+  if (job.nodes != facts.listed_nodes)
+    return {stays_whole, "$SLURM_JOB_NODELIST does not list the nodes that it has"};
+  if (job.nodes.size() == 1) return {};
+  if (job.is_of_array) return {stays_whole, scheduler::why_arrays_stay_whole};
+  if (job.is_preempted) return {stays_whole, "its preemption has begun"};
+  if (job.has_unequal_nodes) return {stays_whole, "its nodes have unequal GPUs or other resources"};
+  if (facts.has_other_steps) return {stays_whole, "another step runs on its nodes"};
+  SplitPlan plan = judge_script(facts.script, facts.other_launchers);
+  const char* reason = find_reason_to_move_out(facts);
+  return plan.way == in_place && reason != nullptr ? SplitPlan{moves_out, reason} : plan;
+}
+
+}  // namespace ferry::cli
