@@ -17,11 +17,13 @@ struct Member {
   Instant began = never;
   Instant ends_at = never;
   bool is_preempted = false;
+  bool is_stopped = false;  // by a signal
 };
 
 struct Roster {
   bool has_first = false;       // the first allocation has not ended
   bool is_ending = false;       // though its processes may still run
+  bool is_paused = false;       // it is suspended, or stopped by a signal
   std::set<std::string> first;  // its nodes
   Instant first_ends_at = never;
   std::vector<Member> members;       // in the order of their starts
@@ -76,6 +78,8 @@ Result<bool> do_others_wait_for(const std::string& first, const std::set<std::st
 
 Result<> exclude_from(const Member& waiting, std::span<const std::string> nodes);
 Result<> end_allocations(const std::vector<std::string>& allocations);
+// Stops the members' steps while the first allocation is paused, and lets them go on afterwards.
+Result<> pause_with_first(const Roster& roster);
 Result<> end_members_of(const std::string& first);  // insists
 
 // After a job. An agent that has joined it just as it ended waits for the node timeout, and its

@@ -57,6 +57,9 @@ constexpr Duration needless_machine = 10s;
 
 // The interval at which Slurm is asked about all allocations of one script.
 constexpr Duration members_poll_interval = 2s;
+// The interval at which one of a script's members asks the same. With the script's other questions,
+// that stays below the two calls a second that Slurm's rate limit allows a user by default.
+constexpr Duration members_turn = 3s;
 // How long before its time limit an allocation gets a successor, unless that is over half its life.
 constexpr Duration successor_lead = 30min;
 // The time limit of an allocation whose script has none. It is what Slurm itself then assumes.

@@ -16,6 +16,7 @@
 #include "base/resource_limit.h"
 #include "base/restart.h"
 #include "base/spawn.h"
+#include "base/text.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
 #include "cli/rejoin/seats.h"
@@ -136,15 +137,28 @@ Result<int> keep_node(const std::string& first, std::uint32_t peers) {
   net::Timer poll(loop);
   const auto hear = [&](const Result<scheduler::Roster>& roster) {
     question.reset();
-    if (!roster || roster->has_first) return;
+    if (!roster) return;
+    if (roster->has_first) {
+      // The processes of the first allocation are paused with it, so only a member can do this.
+      if (const Result<> paused = scheduler::pause_with_first(*roster); !paused)
+        say("{}", paused.error().message);
+      return;
+    }
     RoleLocks::remove(first);
     std::ignore = scheduler::end_allocations(roster->all_but(scheduler::own_allocation()));
     loop.stop();
   };
-  poll.every(std::max(timeouts::members_poll_interval, peers * timeouts::members_poll_interval / 4),
-             [&] {
-               if (!question) question = scheduler::roster_of(first)(loop, hear);
-             });
+  const auto ask = [&] {
+    if (!question) question = scheduler::roster_of(first)(loop, hear);
+  };
+  // Whichever member asks acts for all, so they take turns.
+  const auto number = parse_number<std::uint32_t>(scheduler::own_allocation()).value_or(0);
+  const std::uint32_t turns = std::max(peers, 1U);
+  net::Timer first_turn(loop);
+  first_turn.after(number % turns * timeouts::members_turn, [&] {
+    ask();
+    poll.every(turns * timeouts::members_turn, ask);
+  });
   loop.run();
   return 0;
 }

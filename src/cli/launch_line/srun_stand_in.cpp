@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/text.h"
 #include "base/timeouts/job.h"
 #include "cli/keep/job_shape.h"
 #include "cli/keep/other_launchers.h"
@@ -180,32 +181,67 @@ bool may_have_input() {
   return poll(&pipe, 1, 0) != 1 || pipe.revents != POLLHUP;
 }
 
-// Each node is a byte of a file, and its step has a lock on that. Where the file system has no
-// locks, steps share nodes.
-bool lock_byte(const Fd& file, std::size_t byte, short type) {
-  const struct flock range{.l_type = type, .l_start = static_cast<off_t>(byte), .l_len = 1};
+// Each CPU of a node is a byte of a file, and its step has a lock on that. Where the file system
+// has no locks, steps share nodes.
+constexpr std::size_t cpus_max = 1024;
+
+bool lock_bytes(const Fd& file, std::size_t start, std::size_t count, short type) {
+  const struct flock range{
+      .l_type = type, .l_start = static_cast<off_t>(start), .l_len = static_cast<off_t>(count)};
   return fcntl(file.get(), F_OFD_SETLK, &range) == 0 || (errno != EAGAIN && errno != EACCES);
 }
 
+std::size_t first_byte_of(const std::string& node) {
+  return (std::hash<std::string>()(node) >> 43) * cpus_max;
+}
+
+struct Need {
+  std::size_t nodes = 0;
+  std::size_t cpus = 0;                        // on each; 0 for all
+  std::map<std::string, std::size_t> offered;  // the CPUs of each node
+};
+
+bool claim_node(const Fd& file, const std::string& node, const Need& need) {
+  const std::size_t start = first_byte_of(node);
+  const std::size_t offered = std::min(need.offered.at(node), cpus_max);
+  if (need.cpus == 0 || need.cpus >= offered) return lock_bytes(file, start, cpus_max, F_WRLCK);
+  std::size_t claimed = 0;
+  for (std::size_t cpu = 0; cpu < offered && claimed < need.cpus; ++cpu)
+    claimed += lock_bytes(file, start + cpu, 1, F_WRLCK) ? 1 : 0;
+  if (claimed < need.cpus) lock_bytes(file, start, cpus_max, F_UNLCK);
+  return claimed == need.cpus;
+}
+
 std::vector<std::string> claim_nodes(StepTurn& turn, std::span<const std::string> candidates,
-                                     std::size_t count) {
+                                     const Need& need) {
   const Fd& file = turn.claims;
-  const auto byte_of = [](const std::string& node) { return std::hash<std::string>()(node) >> 33; };
   constexpr std::size_t chooser = std::size_t{1} << 31;  // held by one step at a time
   for (std::vector<std::string> claimed;; claimed.clear()) {
-    const bool may_choose = lock_byte(file, chooser, F_WRLCK);
+    const bool may_choose = lock_bytes(file, chooser, 1, F_WRLCK);
     for (const std::string& node : candidates) {
-      if (may_choose && claimed.size() < count && lock_byte(file, byte_of(node), F_WRLCK))
+      if (may_choose && claimed.size() < need.nodes && claim_node(file, node, need))
         claimed.push_back(node);
     }
-    if (claimed.size() < count) {
-      for (const std::string& node : claimed) lock_byte(file, byte_of(node), F_UNLCK);
+    if (claimed.size() < need.nodes) {
+      for (const std::string& node : claimed)
+        lock_bytes(file, first_byte_of(node), cpus_max, F_UNLCK);
     }
-    lock_byte(file, chooser, F_UNLCK);
-    if (claimed.size() == count) return claimed;
+    lock_bytes(file, chooser, 1, F_UNLCK);
+    if (claimed.size() == need.nodes) return claimed;
     turn.outdates_plan = true;
     std::this_thread::sleep_for(timeouts::step_turn_poll_interval);
   }
+}
+
+// Slurm cannot spread steps side by side over the nodes of a split job, so their CPUs are counted
+// here. Elsewhere it runs such steps itself.
+std::size_t cpus_on_each_node(const LaunchLine& line, const protocol::JobSpec& spec) {
+  const auto cpus_per_task = line.job.parts.front().mapping.binding.units_per_rank;
+  if (scheduler::allocation_of_ferry_sbatch().empty() || line.stand_in.overlaps ||
+      (!line.stand_in.is_exact && !cpus_per_task))
+    return 0;
+  const auto of_job = parse_number<std::uint32_t>(scheduler::variable("SLURM_CPUS_PER_TASK"));
+  return spec.most_ranks_at_launch() * cpus_per_task.value_or(of_job.value_or(1));
 }
 
 }  // namespace
@@ -236,7 +272,8 @@ void leave_unfit_step_to_slurm(const LaunchLine& line, const Result<Plan>& plan)
 StepTurn take_turn_as_step(LaunchLine& line, const Result<Plan>& plan) {
   check_plan_of_stand_in(line, plan);
   const protocol::JobSpec& spec = plan->spec;
-  if (!is_on_borrowed_machine(spec)) leave_small_step_to_slurm(line, spec, false);
+  Need need{.cpus = cpus_on_each_node(line, spec)};
+  if (need.cpus == 0 && !is_on_borrowed_machine(spec)) leave_small_step_to_slurm(line, spec, false);
   line.stand_in.has_input_for_all =
       spec.rank_count() > 1 && !line.stand_in.has_input_for_rank_0 && may_have_input();
   if (line.stand_in.overlaps) return {};
@@ -253,7 +290,15 @@ StepTurn take_turn_as_step(LaunchLine& line, const Result<Plan>& plan) {
         candidates.push_back(name_in_script(node));
     }
   }
-  if (auto claimed = claim_nodes(turn, candidates, planned.size()); claimed != planned) {
+  need.nodes = planned.size();
+  for (const protocol::NodeSpec& node : spec.nodes)
+    need.offered[name_in_script(node)] = node.allocated_cpus;
+  std::vector<std::string> claimed = claim_nodes(turn, candidates, need);
+  if (need.cpus > 0 && claimed == planned && !is_on_borrowed_machine(spec)) {
+    fcntl(turn.claims.get(), F_SETFD, 0);
+    leave_small_step_to_slurm(line, spec, false);
+  }
+  if (claimed != planned) {
     part.host_lists = std::move(claimed);
     line.job.spares = 0;
     turn.outdates_plan = true;

@@ -145,6 +145,7 @@ Roster parse_roster(std::string_view squeue, const std::string& first) {
     if (fields[id] == first) {
       roster.has_first = fields[state] != "PENDING";  // as after a requeue
       roster.is_ending = fields[state] == "COMPLETING";
+      roster.is_paused = fields[state] == "SUSPENDED" || fields[state] == "STOPPED";
       roster.first = slurm::parse_nodes(fields[nodes]);
       roster.first_ends_at = instant_of(fields[end]);
     } else if (fields[name].starts_with(prefix) && fields[state] != "COMPLETING") {
@@ -153,6 +154,7 @@ Roster parse_roster(std::string_view squeue, const std::string& first) {
       if (fields[reason] != "None") member.reason = fields[reason];
       if (fields[state] == "PENDING" || fields[state] == "CONFIGURING") continue;
       member.node = fields[nodes];
+      member.is_stopped = fields[state] == "STOPPED";
       member.began = instant_of(fields[start]);
       member.ends_at = instant_of(fields[end]);
       member.is_preempted = instant_of(fields[preemption]) != never;
@@ -276,6 +278,17 @@ Result<> end_allocations(const std::vector<std::string>& allocations) {
   std::vector<std::string> scancel = {"scancel", "--quiet"};
   std::ranges::transform(allocations, std::back_inserter(scancel), slurm::job_argument);
   return allocations.empty() ? Result<>() : ask(slurm::order(scancel));
+}
+
+Result<> pause_with_first(const Roster& roster) {
+  std::vector<std::string> ids;
+  for (const Member& member : roster.members) {
+    if (!member.node.empty() && member.is_stopped != roster.is_paused)
+      ids.push_back(member.allocation);
+  }
+  if (ids.empty()) return {};
+  ids.insert(ids.begin(), {"scancel", roster.is_paused ? "--signal=STOP" : "--signal=CONT"});
+  return ask(slurm::order(ids));
 }
 
 Result<> end_members_of(const std::string& first) {

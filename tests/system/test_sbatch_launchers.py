@@ -1,0 +1,122 @@
+"""In a script of `ferry sbatch`, Slurm's and the MPI's own commands work as under sbatch, or the job ends loudly."""
+
+import pytest
+from test_sbatch import FETCH, HEADER, MODEL, PAUSE, STAGE, await_model, expect_end, let_owner_take, submit
+from test_sbatch import pytestmark  # noqa: F401
+
+from harness import FERRY, wait_until
+from harness.chatter import CHATTER, expect_all_chatter
+from harness.shared_site import SharedSite
+
+UNMOVED = "0 n0\n1 n0\n2 n1\n3 n1\n"
+
+
+def await_pause(user):
+    wait_until((user.home / "paused").exists, "the script to pause")
+
+
+def test_a_script_without_a_launch_stays_as_it_was_submitted(ferry):
+    site = ferry.own(SharedSite(ferry, 2))
+    user, job = submit(site, f"cmp $0 job && {PAUSE}")
+    await_pause(user)
+    assert site.command("squeue", "-ho", "%A %D %o").stdout == f"{job} 2 {user.home}/job\n"
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("err") == ""
+
+
+@pytest.mark.parametrize("export", ["ALL", "NONE"])
+def test_a_login_shell_that_puts_the_mpi_first_survives_a_preemption(ferry, export):
+    site = ferry.own(SharedSite(ferry, 3))
+    (user,) = site.users
+    user.write("profile", "from_profile=yes\n")
+    user.write("job", HEADER.replace("bash", "bash -l") + f"""set -eux
+        export FERRY_HOME={user.home}/.ferry PATH=/usr/bin:$PATH
+        cmp $0 job; echo ${{from_profile-no}} >profiled
+        timeout 600 {MODEL} & echo $! >pid; wait $!""")
+    job = user.command("env", f"BASH_ENV={user.home}/profile", FERRY, "sbatch", "--parsable", f"--export={export}",
+                       "job").ok().stdout.strip()
+    await_model(user)
+    let_owner_take(site, "n1")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    expect_all_chatter(user.read("out"), 4)
+    assert user.read("profiled") == ("yes\n" if export == "ALL" else "no\n")
+    assert "stand_ins" not in user.read("err")
+
+
+def test_a_pipe_from_the_first_launch_ends_with_it(ferry):
+    site = ferry.own(SharedSite(ferry, 2))
+    user, job = submit(site, f"set -e; {STAGE} 2>&1 | cat; squeue -h >queue; {FETCH}")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == UNMOVED and "ferry-" in user.read("queue")
+
+
+def test_sbcast_after_a_move_reaches_every_node(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    check = "srun sh -c 'cmp $SCRATCH/tool /bin/bash && $SCRATCH/tool -c \"echo $SLURMD_NODENAME\"' | sort >fetched"
+    user, job = submit(site, f"""set -e; srun sh -c 'echo old >$SCRATCH/tool'; {PAUSE}
+        if sbcast /bin/bash $SCRATCH/tool; then exit 9; fi
+        sbcast -pf --compress /bin/bash $SCRATCH/tool; {check}""")
+    await_pause(user)
+    let_owner_take(site, "n1")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "n0\nn0\nn2\nn2\n"
+
+
+def test_files_of_sbcast_before_the_first_launch_move_out_with_their_node(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    user, job = submit(site, f"set -e; sbcast job $SCRATCH/input; {MODEL}; srun cmp $SCRATCH/input job")
+    await_model(user)
+    wait_until(lambda: not site.jobs("-w", "n1"), "n1 to be given up")
+    site.power_off("n1")
+    expect_end(site, user, job, "COMPLETED 0:0")
+
+
+def test_a_task_farm_after_the_first_launch_uses_every_cpu_once(ferry):
+    site = ferry.own(SharedSite(ferry, 2))
+    task = "srun --exact -N1 -n1 sh -c 'echo $SLURMD_NODENAME >>tasks; until [ -e stop ]; do sleep 0.2; done'"
+    user, job = submit(site, f"{STAGE}; for task in 1 2 3 4 5 6; do {task} & done; wait")
+    wait_until(lambda: len(user.read("tasks").split()) >= 4, "a task on each CPU")
+    assert sorted(user.read("tasks").split()) == ["n0", "n0", "n1", "n1"]
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert len(user.read("tasks").split()) == 6
+
+
+OTHER_LAUNCHERS = {
+    "mpirun": "/usr/bin/mpirun.openmpi -np 4 --mca btl self,tcp sh -c 'hostname >>hosts'",
+    "srun": "PATH=/usr/bin srun -N1 -n2 sh -c 'hostname >>hosts'; /usr/bin/srun -N2 -n2 sh -c 'hostname >>hosts'",
+    "option": "srun -o task-%t sh -c 'hostname >>hosts'",
+}
+
+
+@pytest.mark.parametrize("launcher", OTHER_LAUNCHERS)
+@pytest.mark.parametrize("sign", ["text", "first launch"])
+def test_a_script_that_uses_another_launcher_stays_whole(ferry, launcher, sign):
+    site = ferry.own(SharedSite(ferry, 2))
+    site.users[0].write("helper", OTHER_LAUNCHERS[launcher])
+    commands = f"{STAGE}\n{OTHER_LAUNCHERS[launcher]}" if sign == "text" else f"sh helper; {STAGE}; sh helper"
+    user, job = submit(site, f"set -e; {commands}\n{FETCH}")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert set(user.read("hosts").split()) == {"host0", "host1"} and user.read("fetched") == UNMOVED
+    assert user.read("err").count("the job stays in one allocation") == 1
+
+
+@pytest.mark.parametrize("launcher", OTHER_LAUNCHERS)
+def test_another_launcher_that_comes_after_the_split_cancels_the_job(ferry, launcher):
+    site = ferry.own(SharedSite(ferry, 2))
+    site.users[0].write("helper", OTHER_LAUNCHERS[launcher])
+    user, job = submit(site, f"{STAGE}; sh helper; touch went-on")
+    assert wait_until(lambda: site.outcome_of(job), "the job's end").startswith("CANCELLED"), user.read("err")
+    assert "no longer reaches the script's other nodes" in user.read("err")
+    assert not (user.home / "went-on").exists() and "host1" not in user.read("hosts")
+    wait_until(lambda: not site.jobs(), "no allocation to be left")
+
+
+def test_the_sites_own_program_still_runs_before_each_step(ferry):
+    prolog = ferry.root / "prolog"
+    prolog.write_text('#!/bin/sh\necho "$1" >>$HOME/steps\n')
+    prolog.chmod(0o755)
+    site = ferry.own(SharedSite(ferry, 2, settings=f"SrunProlog={prolog}"))
+    user, job = submit(site, f"set -e; srun -n1 /bin/true; {STAGE}; srun -n1 /bin/pwd; srun --input=none {CHATTER}")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert {"/bin/true", "/bin/pwd"} <= set(user.read("steps").split())
+    expect_all_chatter(user.read("out").split("\n", 1)[1], 4)
