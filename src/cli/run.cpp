@@ -242,7 +242,7 @@ Result<std::vector<std::string>> plan_interfaces(const RunArguments& options) {
 
 // A regular file is sent with the job. Any other input has to wait for a launcher.
 Result<std::optional<std::string>> input_of_detached_job() {
-  struct stat input{};
+  struct stat input {};
   if (fstat(STDIN_FILENO, &input) != 0 || !S_ISREG(input.st_mode)) return std::nullopt;
   if (input.st_size > detached_input_bytes_max) {
     return fail(
@@ -358,7 +358,7 @@ int follow(net::Loop& loop, const RunArguments& options, Launch& launch, Foregro
 // `then` is left with what this process has to do once it is no launcher any more. After an error,
 // no rank has started.
 Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog log,
-                              net::Task& then) {
+                              HeldSeats& seats, net::Task& then) {
   net::Loop loop;
   Launch launch(loop, std::move(plan));
   std::optional<Foreground> foreground;
@@ -383,7 +383,7 @@ Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog l
     return Result<>();
   });
   launch.start_watch();
-  release_roles_without_ranks(launch.spec());
+  seats.note_agents_run();
   if (options.detach) {
     say("job {0} has started; `ferry attach --job {0}` takes up its input and output",
         launch.spec().name);
@@ -398,7 +398,7 @@ Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog l
 
 // After an error, no rank has started. `logging` is started by the first try that gets that far.
 Result<int> try_launch(const RunArguments& options, Plan plan, const LogOptions& log_options,
-                       std::optional<Logging>& logging) {
+                       HeldSeats& seats, std::optional<Logging>& logging) {
   protocol::JobSpec& spec = plan.spec;
   spec.rules.all_ranks_get_input = options.stand_in.has_input_for_all && spec.input_source;
   const bool is_open_mpis =
@@ -424,8 +424,9 @@ Result<int> try_launch(const RunArguments& options, Plan plan, const LogOptions&
   note_launch(spec, plan.places);
   net::Task then;
   const Result<int> exit_status =
-      launch_and_follow(options, std::move(plan), std::move(*log), then);
+      launch_and_follow(options, std::move(plan), std::move(*log), seats, then);
   if (then) then();
+  if (exit_status == protocol::exit_stopped_by_ferry) seats.end_script_if_node_is_lost();
   if (options.hand_back && !is_stand_in(options)) warn_of_outdated_variables();
   log_info("launcher exits with status {}", exit_status.value_or(protocol::exit_stopped_by_ferry));
   return exit_status;
@@ -444,8 +445,16 @@ int run(RunArguments& options) {
     return give_up(exit_bad_usage, opened.error());
   std::optional<Logging> logging;
   for (TakenSeats taken; plan; plan = plan_job(options)) {
+    HeldSeats held;
+    const Result<bool> is_held = held.hold(plan->spec);
+    if (!is_held) return give_up(protocol::exit_stopped_by_ferry, is_held.error());
+    if (!*is_held) {
+      say("a node has changed hands during the launch, which therefore begins again");
+      continue;
+    }
     const protocol::JobSpec seats{.nodes = plan->spec.nodes, .agents = plan->spec.agents};
-    const Result<int> exit_status = try_launch(options, std::move(*plan), *log_options, logging);
+    const Result<int> exit_status =
+        try_launch(options, std::move(*plan), *log_options, held, logging);
     if (exit_status) return *exit_status;
     const std::optional<std::string> node = taken.find_new(seats);
     if (!node) return give_up(protocol::exit_stopped_by_ferry, exit_status.error());

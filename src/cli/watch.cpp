@@ -83,6 +83,7 @@ struct WatchArguments {
   bool stands_by = false;
   bool is_of_launcher = false;
   std::string stops_for;
+  std::vector<std::string> examined;
 };
 
 Result<int> watch(const WatchArguments& options) {
@@ -94,6 +95,8 @@ Result<int> watch(const WatchArguments& options) {
     FERRY_TRY(keep_stop(*launcher));
     return 0;
   }
+  if (!options.examined.empty())
+    return examine_machines(options.job, options.examined).map([] { return 0; });
   Result<Contact> contact = await_job(options.job);
   Result<protocol::JobSpec> spec = contact.and_then(await_spec);
   if (!spec) return 0;  // the job has already ended
@@ -121,7 +124,7 @@ Result<int> watch(const WatchArguments& options) {
     returns.update(nodes);
     follow_claim();
     if (borrowing && (takes_over || claim.is_granted())) borrowing->on_view(nodes);
-    if (scheduler_watch) return scheduler_watch->report_down_nodes(nodes);
+    if (scheduler_watch) return scheduler_watch->on_view(nodes);
     if (!claim.is_granted()) return;
     for (const NodeId node : returns.due()) returns.restart(node);
   };
@@ -170,6 +173,8 @@ Action declare_watch(Syntax& syntax) {
   syntax.flag("--stand-by", options->stands_by, "Exit if the job still has another watch");
   syntax.option("--stop-for", "LAUNCHER", options->stops_for,
                 "For launchers: only stop the job, as soon as its ranks can be reached");
+  syntax.option("--examine", "NODE", options->examined,
+                "For `ferry watch`: only print whether the node may be given up");
   return [options] { return watch(*options); };
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/disk_copy.h"
 #include "base/disk_identity.h"
 #include "base/time.h"
 #include "protocol/home/store_entry.h"
@@ -135,6 +136,7 @@ struct NodeReport {
   DrainProgress drain_progress;
   std::vector<StoreReport> stores;
   std::vector<home::StoreEntry> store_entries;  // for the launcher's record
+  DiskCopy disk_copy;  // once it is drained: the last that ranks have taken of its own files
   bool operator==(const NodeReport&) const = default;
 };
 

@@ -51,7 +51,8 @@ NodeSummary summarize(const NodeReport& report) {
           .allocation = report.allocation,
           .disks = report.disks,
           .largest_group = report.largest_group,
-          .placements_taken = report.placements_taken};
+          .placements_taken = report.placements_taken,
+          .disk_copy = report.disk_copy};
 }
 
 std::vector<NodeView> summarize(const std::vector<NodeStatus>& nodes) {

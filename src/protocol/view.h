@@ -45,6 +45,7 @@ struct NodeSummary {
   DiskIdentity disks;
   std::uint32_t largest_group = 0;
   std::uint64_t placements_taken = 0;
+  DiskCopy disk_copy;
 
   std::size_t running() const;  // how many of its ranks have not exited
 };

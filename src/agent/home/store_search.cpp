@@ -11,12 +11,15 @@
 #include "agent/home/outdated_files.h"
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_notes.h"
+#include "base/codec.h"
 #include "image/home/store_marks.h"
 #include "image/local/disks.h"
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
 #include "image/local/paths.h"
 #include "image/local/status.h"
+#include "image/local/uncopied_files.h"
+#include "scheduler/variables.h"
 
 namespace ferry::agent::home {
 namespace {
@@ -93,7 +96,7 @@ bool may_be_under_bare_mount_point(const std::string& directory) {
   return local::in_time([directory]() -> Result<bool> {
            std::string path = directory;
            while (path.starts_with('/') && local::is_absent(path)) path = local::directory_of(path);
-           struct statx nearest{};
+           struct statx nearest {};
            return image::is_on_local_disk(path, FERRY_TRY(local::describe_disks()).mounts) &&
                   statx(AT_FDCWD, path.c_str(), 0, STATX_MODE, &nearest) == 0 &&
                   (nearest.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
@@ -131,6 +134,17 @@ std::vector<std::string> find_old_files(const protocol::home::Gather& question) 
   return found;
 }
 
+Result<Findings> look_for_uncopied(const protocol::home::Look& look, const DiskCopy& copy) {
+  const local::Scope scope{.working_directory = look.working_directory,
+                           .temporary_directory = scheduler::variable("TMPDIR"),
+                           .home_directory = scheduler::variable("HOME"),
+                           .own_paths = {ferry_home()},
+                           .declared = look.declared};
+  const auto disks = FERRY_TRY(decode<local::Disks>(look.callers_disks));
+  const auto roots = FERRY_TRY(local::rules_for_all_roots(scope, disks));
+  return Findings{.old_files = FERRY_TRY(find_uncopied_files(roots, copy, look.log_directory))};
+}
+
 }  // namespace
 
 local::Scope scope_of_search(std::vector<std::string> directories) {
@@ -138,6 +152,9 @@ local::Scope scope_of_search(std::vector<std::string> directories) {
 }
 
 Result<Findings> search_stores(const Search& search) {
+  for (const auto& [name, copy] : search.gather.look.copies) {
+    if (name == search.self) return look_for_uncopied(search.gather.look, copy);
+  }
   StoreTable table = read_table(search);
   Findings findings{.needless = find_needless_stores(search.gather.awaiting_seals, search.self)};
   findings.old_files = search.gather.outdated_root.empty()

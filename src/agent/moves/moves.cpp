@@ -224,6 +224,8 @@ void Moves::describe(protocol::NodeReport& report) const {
       tasks_, [](const DrainDriver& task) { return task.is_drain() && !task.machine().done(); });
   report.awaits_machine = std::ranges::any_of(
       tasks_, [](const DrainDriver& task) { return task.machine().awaits_machine(); });
+  if (report.cordon == protocol::Cordon::drained)
+    report.disk_copy = move_context_.stores.departures()->last_copy();
   report.is_rolled = move_context_.is_rolled;
   report.stalls_ready = stalls_ready();
   report.drain_estimate = forecast_.estimate();

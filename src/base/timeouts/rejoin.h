@@ -45,8 +45,11 @@ constexpr Duration borrow_retry_min = 500ms;
 constexpr Duration borrow_retry_max = 30s;
 // How long a node stays drained before it is given back. Its drain's command ends meanwhile.
 constexpr Duration give_back_delay = 1s;
-// The delay after a failure to give a node back, as while another step runs there.
+// The first delay after a failure to give a node back, as while another step runs there. It doubles
+// up to borrow_retry_max, since each try may walk the node's disks.
 constexpr Duration give_back_retry = 3s;
+// How long the questions about machines that are to be given up may take, with that walk.
+constexpr Duration examine_machines = 5min;
 // What a drain with a deadline keeps in hand, beyond twice its copy, when it stops waiting for a
 // machine and crowds the others. It has yet to measure the link and to prepare its moves.
 constexpr Duration crowding_margin = 8s;
@@ -65,7 +68,7 @@ constexpr Duration longest_member = 365 * 24h;
 constexpr Duration own_node_wait = 20s;
 // How long a script holds some of its nodes while it waits for the others, before it is requeued.
 constexpr Duration all_nodes_wait = 15min;
-// How long the script's next launch may have to wait for the local files of one node to move.
+// How long the script's next launch may have to wait for the move of a node's files to begin.
 constexpr Duration carry_files = 10min;
 
 // ---- `ferry roll`.

@@ -4,11 +4,13 @@
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/timeouts/home.h"
+#include "base/timeouts/rejoin.h"
 #include "cli/home/gone_machines.h"
 #include "cli/home/launcher_mark.h"
+#include "cli/home/role_delivery.h"
 #include "cli/launch/places.h"
-#include "cli/rejoin/role_files.h"
 #include "image/local/in_time.h"
+#include "protocol/borrow/roles.h"
 #include "protocol/home/store_life.h"
 
 namespace ferry::cli {
@@ -91,14 +93,29 @@ void Homecoming::note_reports() {
   log_->note(console_.reported_stores());
 }
 
+// No machine is given up while files go to it, and the runs of a script deliver one at a time.
+void Homecoming::take_roles(const RoleLocks& locks, const StoreTable& stores) {
+  std::set<std::string> left;
+  for (const StoreEntry& store : stores.all()) left.insert(store.first_node);
+  RoleLocks::Roles roles;
+  for (const protocol::NodeSpec& place : spec_.nodes) {
+    if (left.contains(protocol::borrow::first_machine_of(place))) roles.insert(role_of(place));
+  }
+  net::Timer pause(loop_);
+  while (!is_interrupted_ && !locks.try_to_take(roles)) {
+    pause.after(timeouts::rejoin_poll_interval, [this] { loop_.stop(); });
+    loop_.run();
+  }
+}
+
 // A node that Slurm has taken out of the allocation is beyond the reach of the job's script too.
-CallSetting Homecoming::setting() const {
-  CallSetting setting{spec_, credentials_};
+CallSetting Homecoming::setting(const StoreTable& stores) const {
+  CallSetting setting{without_gone_machines(spec_, stores), credentials_};
   setting.question = {.job = spec_.id, .directories = directories_of(spec_)};
   setting.question.health_check = {spec_.auto_drain_config.health_command,
                                    spec_.parts.front().working_directory, spec_.name};
-  setting.outside = nodes_outside_allocation(spec_, console_.nodes_in_second_allocations());
-  name_possible_heirs(spec_, setting.outside, setting.question);
+  setting.outside = nodes_outside_allocation(setting.spec, console_.nodes_in_second_allocations());
+  name_possible_heirs(setting.spec, setting.outside, setting.question);
   return setting;
 }
 
@@ -120,7 +137,15 @@ int Homecoming::finish(int job_status) {
   const auto on_record = in_time([job = spec_.id] { return agent::home::read_stores(job); });
   StoreTable stores = on_record.value_or(StoreTable());
   stores.merge(reported);
+  std::optional<RoleLocks> locks;
+  if (spec_.agents.launcher == protocol::Launcher::slurm && !stores.all().empty())
+    take_roles(locks.emplace(spec_.agents.allocation), stores);
   Verdict verdict = gather(stores, job_status == 0 && !has_predecessor_);
+  if (locks && !is_interrupted_) {
+    const Result<> recorded = record_delivery(called_.value_or(spec_), stores, reports_);
+    if (!recorded) verdict.lines.push_back(recorded.error().message);
+    verdict.is_complete &= recorded.has_value();
+  }
   note_refilled_nodes(spec_, stores.all());
   for (const std::string& line : verdict.lines) say("{}", line);
   const Result<> updated = on_record.and_then([&](const StoreTable&) {
@@ -153,14 +178,15 @@ Verdict Homecoming::gather(StoreTable& stores, bool waits_out_silence) {
     if (names.contains(spec_.nodes[node].name)) holders.push_back(node);
   }
   if (holders.empty()) return judge({}, stores, Detail::surprises);
-  const CallSetting calls = setting();
+  const CallSetting calls = setting(stores);
   std::optional<Gathering::Reports> reports = ask(holders, calls, stores);
   if (reports && waits_out_silence) wait_for_silent_holders(*reports, stores);
   if (!reports)
     return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
   Verdict verdict = judge(*reports, stores, Detail::surprises);
   note_homecoming(spec_.agents, verdict, calls.question.heirs);
-  note_homes_of_files(spec_, *reports);
+  called_ = calls.spec;
+  reports_ = std::move(*reports);
   return verdict;
 }
 
@@ -190,7 +216,7 @@ void Homecoming::wait_for_silent_holders(Gathering::Reports& reports, StoreTable
       holders.push_back(protocol::find_node_or_successor(spec_.nodes, report.holder).value());
     }
     if (silent.empty()) return;
-    const CallSetting calls = setting();
+    const CallSetting calls = setting(stores);
     if (!calls.outside.empty()) return;
     if (is_first)
       say("{} has the job's local files and is silent; waiting up to {:g} s", silent[0]->holder,

@@ -4,6 +4,7 @@
 #include "agent/home/store_log.h"
 #include "cli/console/console.h"
 #include "cli/home/gathering.h"
+#include "cli/rejoin/role_locks.h"
 
 namespace ferry::cli {
 
@@ -24,7 +25,8 @@ class Homecoming {
   void stop_waiting_for_silent() { is_hurried_ = true; }
 
  private:
-  CallSetting setting() const;
+  void take_roles(const RoleLocks& locks, const agent::home::StoreTable& stores);
+  CallSetting setting(const agent::home::StoreTable& stores) const;
   void note_reports();
   std::set<std::string> nodes_with_news() const;
   protocol::home::Verdict gather(agent::home::StoreTable& stores, bool waits_out_silence);
@@ -42,6 +44,8 @@ class Homecoming {
   net::Timer record_timer_;
   agent::home::StoreTable written_;  // what `log_` is known to have put on record
   agent::home::StoreTable stores_;
+  std::optional<protocol::JobSpec> called_;  // the machines as the holders were told of them
+  Gathering::Reports reports_;
   bool is_interrupted_ = false;
   bool is_hurried_ = false;
 };

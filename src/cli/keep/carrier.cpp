@@ -15,6 +15,7 @@
 #include "base/timeouts/rejoin.h"
 #include "cli/keep/tender.h"
 #include "cli/reach.h"
+#include "cli/watch/other_steps.h"
 #include "protocol/report.h"
 
 namespace ferry::cli {
@@ -26,10 +27,37 @@ constexpr const char* carriers_deadline = "--deadline=20";
 // Whether that allocation still holds the role, and a successor runs.
 bool is_to_be_carried(const scheduler::Roster& roster, const std::string& role,
                       const std::string& holder) {
-  const RolePlan plan = plan_role(roster, role, {holder, role}, false);
+  const RolePlan plan = plan_role(roster, role, {holder, role}, false, holder);
   return plan.carries &&
          holder == (plan.holder != nullptr ? plan.holder->allocation
                                            : scheduler::allocation_of_ferry_sbatch());
+}
+
+// A run with ranks in the role moves the files by itself, unless it has found some that it lacks.
+bool is_left_to_carrier(const RoleLocks& locks, const ScriptFiles& script, const std::string& role,
+                        const protocol::borrow::Holder& holder) {
+  if (!locks.is_free(role) && !script.role(role).files.has_changed) return false;
+  const auto in_use = find_nodes_in_use(holder.allocation, {holder.machine});
+  return in_use && in_use->empty();
+}
+
+// Gives the machine that has the files, or nothing if they need no carrier any more.
+Result<std::optional<std::string>> await_role(const RoleLocks& locks, const std::string& first,
+                                              const std::string& role, const std::string& holder) {
+  for (const Instant limit = Clock::now() + timeouts::carry_files; Clock::now() < limit;
+       std::this_thread::sleep_for(timeouts::members_poll_interval / 2)) {
+    const bool has_role = locks.try_to_close(role) && locks.try_to_take({role});
+    if (const Result<ScriptFiles> script = ScriptFiles::read(first)) {
+      const scheduler::Member* member = script->role(role).member;
+      if (!is_to_be_carried(script->roster(), role, holder) ||
+          (member != nullptr && member->allocation != holder))
+        return std::nullopt;
+      const std::string machine = member != nullptr ? member->node : role;
+      if (has_role && is_left_to_carrier(locks, *script, role, {holder, machine})) return machine;
+    }
+    locks.release({role});
+  }
+  return fail("the local files of {} cannot move, since a run still uses them", role);
 }
 
 }  // namespace
@@ -37,17 +65,10 @@ bool is_to_be_carried(const scheduler::Roster& roster, const std::string& role,
 Result<int> carry_files(const std::string& role, const std::string& holder) {
   const std::string first = scheduler::allocation_of_ferry_sbatch();
   const RoleLocks locks(first);
-  // A run that has the role may move the files by itself.
-  for (const Instant limit = Clock::now() + timeouts::carry_files; !locks.try_to_take(role);
-       std::this_thread::sleep_for(timeouts::members_poll_interval / 2)) {
-    const Result<scheduler::Roster> now = scheduler::read_roster(first);
-    if (now && !is_to_be_carried(*now, role, holder)) return 0;
-    if (Clock::now() > limit) return 1;
-  }
-  const scheduler::Roster roster = FERRY_TRY(scheduler::read_roster(first));
-  if (!is_to_be_carried(roster, role, holder)) return 0;
+  const std::optional<std::string> found = FERRY_TRY(await_role(locks, first, role, holder));
+  if (!found) return 0;
+  const std::string& machine = *found;
   const bool is_first = holder == first;
-  const std::string& machine = is_first ? role : roster.find(holder)->node;
   const std::string job = fmt::format("files-{}-{}", first, role);
   const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
   const Fd words(memfd_create("ferry-carrier", MFD_CLOEXEC));
@@ -56,8 +77,11 @@ Result<int> carry_files(const std::string& role, const std::string& holder) {
                      {"env", "--chdir=/", fmt::format("{}=1", carrier_variable), own_executable()});
     return spawn({std::move(arguments), {nothing.get(), nothing.get(), words.get()}});
   };
-  const pid_t launcher = FERRY_TRY(start(
-      {"run", "--job", job, "-n", "1", "--spares", "0", "--host", role, "sleep", "infinity"}));
+  std::vector<std::string> line = {"run", "--job", job, "-n", "1", "--spares", "0", "--host", role};
+  const RoleRecord record = FERRY_TRY(read_role_record(first));
+  line.insert(line.end(), record.options().begin(), record.options().end());
+  line.insert(line.end(), {"sleep", "infinity"});
+  const pid_t launcher = FERRY_TRY(start(line));
   pid_t drain = 0;
   int status = 0;
   bool has_left = false;
@@ -67,6 +91,8 @@ Result<int> carry_files(const std::string& role, const std::string& holder) {
     runs = waitpid(launcher, &status, WNOHANG) == 0;
     if (runs && drain == 0 && job_answers(job))
       drain = start({"drain", "--job", job, "--stay-on", carriers_deadline, machine}).value_or(0);
+    if (drain > 0)
+      limit = Clock::now() + timeouts::carry_files;  // a copy takes as long as it needs
     const Result<scheduler::Roster> now = scheduler::read_roster(first);
     has_left = now && (is_first ? !now->first.contains(role) : now->find(holder) == nullptr);
     if (now && !is_to_be_carried(*now, role, holder)) break;

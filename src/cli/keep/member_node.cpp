@@ -18,8 +18,8 @@
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
-#include "cli/rejoin/seats.h"
 #include "scheduler/allocation.h"
+#include "scheduler/members.h"
 
 namespace ferry::cli {
 namespace {
@@ -137,7 +137,6 @@ Result<int> keep_node(const std::string& first, std::uint32_t peers) {
   const auto hear = [&](const Result<scheduler::Roster>& roster) {
     question.reset();
     if (!roster || roster->has_first) return;
-    RoleLocks::remove(first);
     std::ignore = scheduler::end_allocations(roster->all_but(scheduler::own_allocation()));
     loop.stop();
   };

@@ -3,9 +3,11 @@
 namespace ferry::cli {
 
 RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
-                   const std::set<std::string>& leaving, bool is_free) {
+                   const std::set<std::string>& leaving, bool is_free,
+                   const std::string& recorded) {
   const bool is_first = roster.first.contains(role);
-  RolePlan plan{.holder = is_first ? nullptr : roster.holder_of(role)};
+  RolePlan plan{.holder = is_first ? nullptr : roster.find(recorded)};
+  if (!is_first && plan.holder == nullptr) plan.holder = roster.holder_of(role);
   const bool is_wanted = is_first
                              ? leaving.contains(role)
                              : plan.holder == nullptr || leaving.contains(plan.holder->allocation);

@@ -37,7 +37,8 @@ Result<Tender> Tender::make(std::optional<scheduler::Warning> warning) {
 }
 
 void Tender::forget_earlier_starts() const {
-  for (const auto& [name, role] : roles_) forget_files_of(first_, name);
+  if (const Result<> noted = add_to_role_record(first_, RoleRecord::start()); !noted)
+    say("{}", noted.error().message);
 }
 
 // The requests come first, so that they are in the queue when their nodes become free.
@@ -102,13 +103,17 @@ std::set<std::string> Tender::find_leaving(const Roster& roster) const {
 }
 
 void Tender::serve(const Roster& roster) {
+  const Result<RoleRecord> record = read_role_record(first_);
+  if (!record) return;
   const std::set<std::string> leaving = find_leaving(roster);
   const std::vector<std::string> excluded = excluded_machines(roster);
   std::vector<std::string> needless = roster.doubles;
   for (auto& [name, role] : roles_) {
     reap_carrier(name, role, roster);
-    const RolePlan plan = plan_role(roster, name, leaving, locks_->is_free(name));
-    follow_holder(name, role, plan);
+    const protocol::borrow::RoleFiles files = record->files_of(name);
+    const bool is_free = locks_->is_free(name) && role.carrier == 0;
+    const RolePlan plan = plan_role(roster, name, leaving, is_free, files.holder.allocation);
+    follow_holder(name, role, plan, files);
     needless.insert(needless.end(), plan.needless.begin(), plan.needless.end());
     if (plan.requests && Clock::now() >= role.next_request) request(name, role, roster);
     // A node that was given back meanwhile may be the only one to come.
@@ -140,10 +145,11 @@ void Tender::reap_carrier(const std::string& name, Role& role, const Roster& ros
     std::ignore = scheduler::end_allocations({successor->allocation});
 }
 
-void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan) {
+void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan,
+                           const protocol::borrow::RoleFiles& files) {
   const std::string holder = plan.holder != nullptr ? plan.holder->allocation : "";
   if (holder == role.holder) return;
-  if (!role.holder.empty() && allocation_with_files(first_, name) == role.holder) {
+  if (!role.holder.empty() && files.holder.allocation == role.holder) {
     say("Slurm's job {} for {} has ended with its local files, so a later run with ranks there "
         "will "
         "cancel this job",

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cli/keep/roles_plan.h"
+#include "cli/rejoin/role_files.h"
 #include "cli/rejoin/seats.h"
 #include "scheduler/submission.h"
 
@@ -39,7 +40,8 @@ class Tender {
   Tender() = default;
   std::set<std::string> find_leaving(const scheduler::Roster& roster) const;
   void serve(const scheduler::Roster& roster);
-  void follow_holder(const std::string& name, Role& role, const RolePlan& plan);
+  void follow_holder(const std::string& name, Role& role, const RolePlan& plan,
+                     const protocol::borrow::RoleFiles& files);
   void request(const std::string& name, Role& role, const scheduler::Roster& roster,
                std::optional<std::string> machine = {});
   void carry(const std::string& name, Role& role);

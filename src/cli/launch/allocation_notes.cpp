@@ -41,13 +41,19 @@ Result<> append_allocation_note(const std::string& allocation, const std::string
 Result<Fd> open_allocation_note(const std::string& allocation, const std::string& subject) {
   return image::local::in_time([=]() -> Result<Fd> {
     FERRY_TRY(make_private_directories(agent::home::records_directory()));
-    return open_file(path_of(allocation, subject), O_WRONLY | O_CREAT | O_NONBLOCK);
+    return open_file(path_of(allocation, subject), O_RDWR | O_CREAT | O_NONBLOCK);
   });
 }
 
-std::string read_allocation_note(const std::string& allocation, const std::string& subject) {
+Result<std::string> read_allocation_record(const std::string& allocation,
+                                           const std::string& subject) {
   const auto read = [=] { return agent::home::read_own_file(path_of(allocation, subject)); };
-  return image::local::in_time(read).value_or("");
+  const Result<std::string> text = image::local::in_time(read);
+  return text || text.error().error_number != ENOENT ? text : "";
+}
+
+std::string read_allocation_note(const std::string& allocation, const std::string& subject) {
+  return read_allocation_record(allocation, subject).value_or("");
 }
 
 }  // namespace ferry::cli

@@ -14,7 +14,9 @@ Result<> write_allocation_note(const std::string& allocation, const std::string&
 Result<> append_allocation_note(const std::string& allocation, const std::string& subject,
                                 const std::string& lines);
 
-// Empty if there is none.
+// Empty if there is none. Only the first tells that from one that cannot be read.
+Result<std::string> read_allocation_record(const std::string& allocation,
+                                           const std::string& subject);
 std::string read_allocation_note(const std::string& allocation, const std::string& subject);
 
 // For locks.

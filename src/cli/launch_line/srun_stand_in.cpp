@@ -86,7 +86,6 @@ bool needs_borrowed_machines(const LaunchLine& line) {
 
 // A reason is for a step that may well be an MPI job.
 [[noreturn]] void hand_to_slurm(const LaunchLine& line, const std::string& reason) {
-  keep_unsplit_roles_across_exec();
   if (!reason.empty() && !is_one_task(line) && !starts_daemons(line)) {
     if (needs_borrowed_machines(line)) {
       say("this step needs Slurm's srun, which cannot reach the script's borrowed nodes: {}",
@@ -125,7 +124,7 @@ bool leaves_room_for_its_like(const LaunchLine& line, const protocol::JobSpec& s
 
 // A terminal does not count, and nor does a pipe that has ended.
 bool may_have_input() {
-  struct stat input{};
+  struct stat input {};
   if (fstat(STDIN_FILENO, &input) != 0 || S_ISCHR(input.st_mode)) return false;
   if (S_ISREG(input.st_mode)) return input.st_size > lseek(STDIN_FILENO, 0, SEEK_CUR);
   pollfd pipe{STDIN_FILENO, POLLIN, 0};
@@ -135,7 +134,7 @@ bool may_have_input() {
 // Each node is a byte of a file, and its step has a lock on that. Where the file system has no
 // locks, steps share nodes.
 bool lock_byte(const Fd& file, std::size_t byte, short type) {
-  const struct flock range{.l_type = type, .l_start = static_cast<off_t>(byte), .l_len = 1};
+  const struct flock range { .l_type = type, .l_start = static_cast<off_t>(byte), .l_len = 1 };
   return fcntl(file.get(), F_OFD_SETLK, &range) == 0 || (errno != EAGAIN && errno != EACCES);
 }
 

@@ -22,10 +22,9 @@
 #include "cli/launch/allocation_notes.h"
 #include "image/local/older_files.h"
 #include "image/local/paths.h"
-#include "image/local/roots.h"
 #include "image/local/seal.h"
 #include "image/local/store_name.h"
-#include "image/local/walk.h"
+#include "image/local/uncopied_files.h"
 #include "scheduler/steps.h"
 #include "scheduler/variables.h"
 
@@ -225,18 +224,9 @@ Result<> set_old_files_aside(const std::vector<std::string>& pieces) {
     return fail("some may be those of a login session");
   const local::Scope scope{.temporary_directory = scheduler::variable("TMPDIR"),
                            .home_directory = scheduler::variable("HOME"),
-                           .own_paths = {agent::ferry_home()},
-                           .accepted = {{std::string(name_of(Loss::local_files))}}};
-  const local::Disks here = FERRY_TRY(local::describe_disks());
-  const local::Roots roots = FERRY_TRY(local::find_roots(scope, here, order.callers_disks));
-  for (const std::string& root : roots.paths) {
-    local::WalkRules rules{.root = root, .searches_others = true, .accepted = scope.accepted};
-    for (const std::string& path : roots.staying) {
-      if (path != root && local::is_within(path, root))
-        rules.excluded.insert(local::relative_to(path, root));
-    }
-    FERRY_TRY(set_aside_in(rules, order));
-  }
+                           .own_paths = {agent::ferry_home()}};
+  const auto roots = FERRY_TRY(local::rules_for_all_roots(scope, order.callers_disks));
+  for (const local::WalkRules& rules : roots) FERRY_TRY(set_aside_in(rules, order));
   return {};
 }
 

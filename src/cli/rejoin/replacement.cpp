@@ -7,6 +7,7 @@
 #include "cli/launch/own_host.h"
 #include "cli/launch/ssh_alias.h"
 #include "cli/status/inquiry.h"
+#include "protocol/borrow/roles.h"
 #include "protocol/tree/vacancy.h"
 #include "scheduler/cluster.h"
 
@@ -96,11 +97,7 @@ Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, 
 }
 
 Result<> vacate_place(const Contact& contact, NodeId node, NodeSpec machine) {
-  machine.former.push_back({machine.name, unix_time()});
-  machine.vacate();
-  machine.allocation.clear();
-  machine.may_lack_no_kill = machine.under_other_scheduler = false;
-  return ask_root(contact, {node, machine});
+  return ask_root(contact, {node, protocol::borrow::vacated(std::move(machine), unix_time())});
 }
 
 std::optional<NodeId> find_earlier_success(const Contact& contact, const std::string& old,

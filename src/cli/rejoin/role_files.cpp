@@ -1,105 +1,100 @@
 #include "cli/rejoin/role_files.h"
 
 #include "agent/home/returns_directory.h"
-#include "base/log.h"
 #include "cli/launch/allocation_notes.h"
 #include "cli/reach.h"
-#include "cli/rejoin/old_files.h"
+#include "cli/rejoin/role_locks.h"
 
 namespace ferry::cli {
 namespace {
 
-using protocol::NodeSpec;
+using protocol::borrow::Start;
+using protocol::borrow::Stores;
 
-constexpr std::string_view displaced_prefix = "on ";  // and a node that has another role
-
-void write_files_note(const std::string& first, const std::string& role, const std::string& text) {
-  if (const Result<> noted = write_allocation_note(first, "files-" + role, text); !noted)
-    say("cannot record where the local files of {} are: {}", role, noted.error().message);
-}
+constexpr const char* roles_note = "roles";
 
 }  // namespace
 
-std::string allocation_with_files(const std::string& first, const std::string& role) {
-  return read_allocation_note(first, "files-" + role);
+Result<RoleRecord> read_role_record(const std::string& first) {
+  return RoleRecord(FERRY_TRY(read_allocation_record(first, roles_note)));
 }
 
-void forget_files_of(const std::string& first, const std::string& role) {
-  if (!allocation_with_files(first, role).empty()) write_files_note(first, role, "");
+Result<> add_to_role_record(const std::string& first, const std::string& lines) {
+  const Result<> added =
+      lines.empty() ? Result<>() : append_allocation_note(first, roles_note, lines);
+  if (added) return {};
+  return fail("cannot record where the script's local files are: {}", added.error().message);
 }
 
-Result<> check_files_of_roles(const protocol::JobSpec& spec, const scheduler::Roster& roster) {
-  for (const NodeId node : std::set(spec.first_nodes.begin(), spec.first_nodes.end())) {
-    const std::string& role = spec.nodes[node].name;
-    const std::string note = allocation_with_files(spec.agents.allocation, role);
-    if (note.empty() || roster.first.contains(role) || roster.find(note) != nullptr) continue;
-    if (note.starts_with(displaced_prefix))
-      return fail("the local files of {} have stayed {}, since no node came in time", role, note);
-    return fail("Slurm's job {} for {} has ended before its local files had moved", note, role);
-  }
-  return {};
+protocol::borrow::Holder holder_on(const protocol::JobSpec& spec, const protocol::NodeSpec& node) {
+  return {node.allocation.empty() ? spec.agents.allocation : node.allocation, node.name};
 }
 
-std::optional<std::string> find_run_with_files(const protocol::JobSpec& spec,
-                                               const scheduler::Roster& roster) {
-  std::set<std::string> used;
-  for (const NodeId node : spec.first_nodes) {
-    if (const auto* member = roster.holder_of(spec.nodes[node].name)) used.insert(member->node);
-  }
-  const auto is_needed = [&](const protocol::home::StoreEntry& store) {
-    return store.was_used && used.contains(store.holder) &&
-           !roster.first.contains(store.first_node) &&
-           std::ranges::count(roster.members, store.first_node, &scheduler::Member::node) == 0;
-  };
-  for (const Result<agent::home::Record>& record : agent::home::read_records({})) {
-    if (!record || record->agents.allocation != spec.agents.allocation) continue;
-    const auto stores = agent::home::read_stores(record->job);
-    if (stores && std::ranges::any_of(stores->owed(), is_needed) &&
-        job_answers(agent::format_job_id(record->job)))
-      return record->name;
-  }
-  return std::nullopt;
-}
-
-void note_files_on(const protocol::JobSpec& spec, const NodeSpec& node) {
-  if (!node.allocation.empty() && allocation_with_files(spec.agents.allocation, node.role).empty())
-    write_files_note(spec.agents.allocation, node.role, node.allocation);
-}
-
-void note_files_leave(const protocol::JobSpec& spec, const std::string& role,
-                      const std::string& allocation) {
-  if (allocation_with_files(spec.agents.allocation, role) != allocation) return;
-  const auto next = std::ranges::find_if(spec.nodes, [&](const NodeSpec& node) {
-    return node.role == role && !node.is_vacant() && node.allocation != allocation;
-  });
-  write_files_note(spec.agents.allocation, role, next != spec.nodes.end() ? next->allocation : "");
-}
-
-void note_homes_of_files(const protocol::JobSpec& spec,
-                         const std::vector<protocol::home::HolderReport>& reports) {
-  if (spec.agents.allocation.empty() || !spec.rejoin_config.borrows) return;
-  std::map<std::string, std::string> roles;  // by the machines on which ranks began
-  for (const NodeId node : spec.first_nodes) {
-    const NodeSpec& place = spec.nodes[node];
-    roles[place.former.empty() ? place.name : place.former.front().name] = place.role;
-  }
-  for (const protocol::home::HolderReport& report : reports) {
-    for (const protocol::home::Outcome& outcome : report.outcomes) {
-      const bool is_settled = outcome.kind == protocol::home::Outcome::Kind::settled;
-      const bool has_left =
-          is_settled || (!outcome.successor.empty() && outcome.successor != outcome.first_node);
-      if (!has_left || outcome.summary.path_count == 0 || !roles.contains(outcome.first_node))
-        continue;
-      note_old_files(spec.agents.allocation, outcome.first_node);
-      if (!is_settled) continue;
-      const std::string& role = roles.at(outcome.first_node);
-      const std::string& holder = outcome.refuge.empty() ? report.holder : outcome.refuge;
-      const auto node = std::ranges::find(spec.nodes, holder, &NodeSpec::name);
-      const bool has_role = node != spec.nodes.end() && node->role == role;
-      write_files_note(spec.agents.allocation, role,
-                       has_role ? node->allocation : fmt::format("{}{}", displaced_prefix, holder));
+// The record must not have changed while the queue was read, or it might name a later allocation.
+// A run's own record cannot be told from another script's while it is unreadable, and the launch
+// names it.
+Result<ScriptFiles> ScriptFiles::read(const std::string& first) {
+  const std::string before = FERRY_TRY(read_allocation_record(first, roles_note));
+  ScriptFiles read;
+  read.first_ = first;
+  read.record_ = RoleRecord(before);
+  read.roster_ = FERRY_TRY(scheduler::read_roster(first));
+  for (const Result<agent::home::Record>& run : agent::home::read_records({})) {
+    if (!run || run->agents.allocation != first) continue;
+    for (const auto& store : FERRY_TRY(agent::home::read_stores(run->job)).owed()) {
+      if (store.was_used && store.stage != protocol::home::StoreStage::settled)
+        read.owed_.push_back({run->job, run->name, store.first_node});
     }
   }
+  if (FERRY_TRY(read_allocation_record(first, roles_note)) != before)
+    return ScriptFiles::read(first);
+  return read;
+}
+
+// A node that is still in the first allocation gets its files back, whatever was recorded before a
+// shrink that has failed.
+ScriptFiles::Role ScriptFiles::role(const std::string& name) const {
+  using State = protocol::borrow::RoleFiles::State;
+  Role role{record_.files_of(name)};
+  if (roster_.first.contains(name)) {
+    return {.files = {State::named, {first_, name}, role.files.has_changed},
+            .start = Start::on_holder};
+  }
+  const scheduler::Member* held = roster_.find(role.files.holder.allocation);
+  for (const OwedStore& store : owed_) {
+    const bool is_from_gone = held == nullptr && store.first_node == role.files.holder.machine;
+    if (role.stores == Stores::of_live_run ||
+        !(is_from_gone || record_.has_left(name, store.first_node, store.run)))
+      continue;
+    const bool lives =
+        RoleLocks(first_).has_launcher(store.run) || job_answers(agent::format_job_id(store.run));
+    role.stores = lives ? Stores::of_live_run : Stores::of_ended_run;
+    role.run = store.run_name;
+  }
+  role.start = judge_start(role.files, held != nullptr, role.stores);
+  role.member = held != nullptr ? held : roster_.holder_of(name);
+  return role;
+}
+
+std::string describe_obstacle(const std::string& name, const ScriptFiles::Role& role) {
+  const protocol::borrow::RoleFiles& files = role.files;
+  if (!files.why_lost.empty()) return fmt::format("the local files of {} {}", name, files.why_lost);
+  if (role.start == Start::after_run) {
+    return fmt::format(
+        "job {} has brought the local files of {} along, and only its own ranks see them until it "
+        "ends",
+        role.run, name);
+  }
+  if (role.stores == Stores::of_ended_run) {
+    return fmt::format(
+        "job {} has ended with the local files of {} still in its copy; run `ferry recover`",
+        role.run, name);
+  }
+  if (files.holder.allocation.empty())
+    return fmt::format(
+        "the local files of {} have stayed with its ranks, since no node came in time", name);
+  return fmt::format("Slurm's job {} for {} has ended before its local files had moved",
+                     files.holder.allocation, name);
 }
 
 }  // namespace ferry::cli

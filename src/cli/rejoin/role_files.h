@@ -1,36 +1,50 @@
-// A note for each role of a script names the member that has its local files. The note is changed
-// before ferry ends that allocation. So if the allocation is gone, the files are too.
+// A script's record of its roles, in $FERRY_HOME, and what it says beside Slurm's queue and the
+// logs of stores. All these calls block.
 #pragma once
 
-#include "protocol/home/verdict.h"
+#include "protocol/borrow/role_record.h"
 #include "scheduler/members.h"
 
 namespace ferry::cli {
 
-// An error if a role on which the launch has ranks has lost the files of earlier runs.
-Result<> check_files_of_roles(const protocol::JobSpec& spec, const scheduler::Roster& roster);
+using protocol::borrow::RoleRecord;
 
-// The name of another run of the script, if it has brought files of a node that was given back to
-// one on which the launch has ranks. Only its own ranks see those until it ends.
-std::optional<std::string> find_run_with_files(const protocol::JobSpec& spec,
-                                               const scheduler::Roster& roster);
+Result<RoleRecord> read_role_record(const std::string& first);
+Result<> add_to_role_record(const std::string& first, const std::string& lines);
 
-// That node gets the files of its role, unless another has them.
-void note_files_on(const protocol::JobSpec& spec, const protocol::NodeSpec& node);
+protocol::borrow::Holder holder_on(const protocol::JobSpec& spec, const protocol::NodeSpec& node);
 
-// The files have left that allocation with the ranks. `spec` may still have its machine.
-void note_files_leave(const protocol::JobSpec& spec, const std::string& role,
-                      const std::string& allocation);
+class ScriptFiles {
+ public:
+  struct Role {
+    protocol::borrow::RoleFiles files;
+    protocol::borrow::Stores stores = protocol::borrow::Stores::none;
+    protocol::borrow::Start start = protocol::borrow::Start::on_any_machine;
+    std::string run;                            // the name of one that has such a store
+    const scheduler::Member* member = nullptr;  // on which a launch would start, if one runs
+  };
 
-// At a job's end: which machines the files have left for good, and which files have stayed with
-// their ranks for want of a machine.
-void note_homes_of_files(const protocol::JobSpec& spec,
-                         const std::vector<protocol::home::HolderReport>& reports);
+  static Result<ScriptFiles> read(const std::string& first);
 
-// Empty if no run has had ranks in the role, or while its files are with crowded ranks.
-std::string allocation_with_files(const std::string& first, const std::string& role);
+  // It points into this object.
+  Role role(const std::string& name) const;
+  const RoleRecord& record() const { return record_; }
+  const scheduler::Roster& roster() const { return roster_; }
 
-// A job that is requeued keeps its id.
-void forget_files_of(const std::string& first, const std::string& role);
+ private:
+  struct OwedStore {
+    JobId run = 0;
+    std::string run_name;
+    std::string first_node;
+  };
+
+  std::string first_;
+  RoleRecord record_;
+  scheduler::Roster roster_;
+  std::vector<OwedStore> owed_;
+};
+
+// Why no run can start in a role, now or ever.
+std::string describe_obstacle(const std::string& name, const ScriptFiles::Role& role);
 
 }  // namespace ferry::cli

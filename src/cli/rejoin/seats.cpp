@@ -5,14 +5,12 @@
 
 #include <thread>
 
-#include "agent/contact.h"
 #include "agent/hold_point.h"
 #include "base/hostlist.h"
 #include "base/installation.h"
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/launch/allocation_notes.h"
 #include "cli/rejoin/old_files.h"
 #include "cli/rejoin/role_files.h"
 #include "scheduler/allocation.h"
@@ -25,81 +23,102 @@ namespace {
 
 using scheduler::Roster;
 
-constexpr const char* borrowing_note = "borrows";
+using protocol::borrow::Start;
 
-std::string path_of_role_locks(const std::string& allocation) {
-  return fmt::format("{}/sbatch-{}.lock", agent::ferry_home(), allocation);
+bool is_split() {
+  return !scheduler::allocation_of_ferry_sbatch().empty();
 }
 
-struct flock byte_of(const std::string& role, short kind) {
-  const auto offset = static_cast<off_t>(std::hash<std::string>()(role) >> 34);
-  return {.l_type = kind, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
+// The seating hides this, since the loss of a drained member ends no job.
+bool may_lack_no_kill = false;
+
+// A list that `srun hostname` has made names machines, of which some may be named like other roles.
+void read_machines_as_roles(protocol::JobSpec& spec, const ScriptFiles& script) {
+  std::set<std::string> roles;
+  for (const auto& node :
+       scheduler::own_nodes(std::nullopt).value_or(std::vector<scheduler::AllocatedNode>()))
+    roles.insert(node.name);
+  if (std::ranges::all_of(spec.nodes, [&](const auto& node) { return roles.contains(node.name); }))
+    return;
+  const std::vector<scheduler::Member>& members = script.roster().members;
+  for (protocol::NodeSpec& node : spec.nodes) {
+    const auto member = std::ranges::find(members, node.name, &scheduler::Member::node);
+    const std::string role =
+        member != members.end() ? member->role : script.record().last_role_of(node.name);
+    if (!role.empty() && !script.roster().first.contains(node.name)) node.name = role;
+  }
 }
 
-// Launches pass it before they share the role.
-std::string gate_of(const std::string& role) {
-  return "gate of " + role;
-}
-
-const RoleLocks& launchers_locks() {
-  static const RoleLocks locks(scheduler::allocation_of_ferry_sbatch());
-  return locks;
-}
-
-// A step that has waited for its turn is planned again. It must not wait for a carrier then, which
-// waits for it.
-void share_role_once(const std::string& role) {
-  static std::set<std::string> shared;
-  if (std::getenv(carrier_variable) == nullptr && shared.insert(role).second)
-    launchers_locks().share(role);
-}
-
-std::vector<std::string> roles_without_machine(const protocol::JobSpec& spec,
-                                               const Roster& roster) {
+// Empty if the launch can go on. A role whose files are lost ends the script.
+Result<std::string> find_awaited(const protocol::JobSpec& spec, const ScriptFiles& script) {
+  const RoleLocks::Roles with_ranks = is_carrier() ? RoleLocks::Roles() : roles_with_ranks(spec);
+  std::string run;
   std::vector<std::string> roles;
   for (const protocol::NodeSpec& node : spec.nodes) {
-    if (roster.first.contains(node.name)) continue;
-    const scheduler::Member* holder = roster.holder_of(node.name);
-    if (holder == nullptr || !clear_old_files(spec.agents.allocation, *holder))
+    if (script.roster().first.contains(node.name)) continue;
+    const ScriptFiles::Role role = script.role(node.name);
+    const bool needs_files = with_ranks.contains(node.name);
+    if (needs_files && role.start == Start::never)
+      return tl::unexpected(
+          cancel_script(spec.agents.allocation, {describe_obstacle(node.name, role)}));
+    if (needs_files && role.start == Start::after_run) run = role.run;
+    if (role.member == nullptr || role.member->node.empty() ||
+        !clear_old_files(spec.agents.allocation, *role.member))
       roles.push_back(node.name);
   }
-  return roles;
+  if (!run.empty())
+    return fmt::format("the end of job {}, which has brought this run's local files along", run);
+  return roles.empty() ? "" : "Slurm to give a node in place of " + compress_hostlist(roles);
 }
 
-// A status would not do, since most scripts go on after a failed run. Slurm too ends a job that
-// loses a node. The wait is for its signal, before which the script must not go on.
-Error cancel_script(const std::string& first, Error loss) {
-  say("{}. A run without them could give a wrong result, so the job is cancelled", loss.message);
-  for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
-    const Result<Roster> roster = scheduler::read_roster(first);
-    if (roster && !roster->has_first) return loss;
-    std::vector<std::string> ids = roster ? roster->all_but("") : std::vector<std::string>();
-    ids.insert(ids.begin(), first);
-    std::ignore = scheduler::end_allocations(ids);
-  }
-}
-
-Result<Roster> await_machines(const protocol::JobSpec& spec) {
+Result<ScriptFiles> await_machines(protocol::JobSpec& spec) {
   for (bool has_told = false;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
-    Result<Roster> roster = scheduler::read_roster(spec.agents.allocation);
-    if (roster && !roster->has_first) return fail("the script's allocation has ended");
-    std::optional<std::string> other;
-    if (roster && std::getenv(carrier_variable) == nullptr) {
-      other = find_run_with_files(spec, *roster);
-      if (const Result<> kept = check_files_of_roles(spec, *roster); !kept)
-        return tl::unexpected(cancel_script(spec.agents.allocation, kept.error()));
-    }
-    const std::vector<std::string> roles =
-        roster ? roles_without_machine(spec, *roster) : std::vector<std::string>();
-    if (roster && roles.empty() && !other) return roster;
-    if (std::exchange(has_told, true)) continue;
-    if (other) {
-      say("waiting for the end of job {}, which has brought this run's local files along", *other);
-      continue;
-    }
-    say("waiting for Slurm{}", roster ? " to give a node in place of " + compress_hostlist(roles)
-                                      : ": " + roster.error().message);
+    Result<ScriptFiles> script = ScriptFiles::read(spec.agents.allocation);
+    if (script && !script->roster().has_first) return fail("the script's allocation has ended");
+    if (script) read_machines_as_roles(spec, *script);
+    const std::string awaited =
+        script ? FERRY_TRY(find_awaited(spec, *script)) : "an answer: " + script.error().message;
+    if (awaited.empty()) return script;
+    if (!has_told) say("waiting for {}", awaited);
+    has_told = true;
   }
+}
+
+// Without `ferry sbatch`, a role that has no machine has left the launch line's nodes for good.
+Result<bool> are_seats_right(const protocol::JobSpec& spec, const ScriptFiles& script) {
+  const RoleLocks::Roles with_ranks = roles_with_ranks(spec);
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    const std::string& name = role_of(node);
+    const ScriptFiles::Role role = script.role(name);
+    if (node.allocation != (role.member != nullptr ? role.member->allocation : "")) return false;
+    if (role.member == nullptr && !script.roster().first.contains(name)) {
+      if (is_split()) return false;
+    } else if (with_ranks.contains(name) && role.start > Start::on_any_machine) {
+      if (is_split() && !is_carrier() && role.start != Start::after_recovery) return false;
+      return fail("{}", describe_obstacle(name, role));
+    }
+  }
+  return true;
+}
+
+std::string describe_launch(const protocol::JobSpec& spec, const RoleRecord& record) {
+  std::string lines = RoleRecord::run(spec.id);
+  const auto add = [&](const char* option, const std::vector<std::string>& values) {
+    for (const std::string& value : values) {
+      if (!record.options().contains(option + value)) lines += RoleRecord::option(option + value);
+    }
+  };
+  add("--local-dir=", spec.declared.local);
+  add("--same-everywhere=", spec.declared.same_everywhere);
+  add("--accept=", spec.accepted);
+  for (const NodeId id : std::set(spec.first_nodes.begin(), spec.first_nodes.end())) {
+    const protocol::NodeSpec& node = spec.nodes[id];
+    const protocol::borrow::RoleFiles files = record.files_of(role_of(node));
+    if (files.state != protocol::borrow::RoleFiles::State::named ||
+        files.holder != holder_on(spec, node))
+      lines += RoleRecord::named(role_of(node), holder_on(spec, node));
+  }
+  return lines;
 }
 
 // Apart from the spares that the line asks for, the ranks of a role then have no room but on its
@@ -132,8 +151,8 @@ void plan_steps(Plan& plan) {
 Result<> start_signal_relay(const protocol::JobSpec& spec, const Roster& roster) {
   static bool has_relay = false;
   if (std::ranges::any_of(spec.nodes, &std::string::empty, &protocol::NodeSpec::allocation) ||
-      !roster.first.contains(scheduler::own_node_name()) ||
-      std::getenv(carrier_variable) != nullptr || std::exchange(has_relay, true))
+      !roster.first.contains(scheduler::own_node_name()) || is_carrier() ||
+      std::exchange(has_relay, true))
     return {};
   const protocol::AgentOptions agents{.allocation = spec.agents.allocation,
                                       .step_name = "ferry-signals"};
@@ -157,32 +176,30 @@ void keep_identity_of_script(protocol::Part& part) {
 
 Result<> seat_on_members(Plan& plan) {
   protocol::JobSpec& spec = plan.spec;
-  const bool is_split = !scheduler::allocation_of_ferry_sbatch().empty();
-  if (plan.launcher != Launcher::slurm ||
-      (!is_split && read_allocation_note(spec.agents.allocation, borrowing_note).empty()))
-    return {};
-  if (is_split) {
+  if (plan.launcher != Launcher::slurm) return {};
+  const std::string& first = spec.agents.allocation;
+  if (!is_split() && !read_role_record(first).value_or(RoleRecord()).has_moves(first)) return {};
+  if (is_split()) {
     leave_no_room(spec, plan.places.spares);
     for (protocol::NodeSpec& node : spec.nodes) {
-      share_role_once(node.name);
+      may_lack_no_kill |= node.may_lack_no_kill;
       node.may_lack_no_kill = false;
     }
     spec.rejoin_config.borrows = !spec.native;
   }
-  const Roster roster =
-      FERRY_TRY(is_split ? await_machines(spec) : scheduler::read_roster(spec.agents.allocation));
+  const ScriptFiles script =
+      FERRY_TRY(is_split() ? await_machines(spec) : ScriptFiles::read(first));
+  const Roster& roster = script.roster();
   std::vector<std::string> machines;
   for (protocol::NodeSpec& node : spec.nodes) {
     spec.rejoin_config.hand_back |= roster.is_unsplit(node.name);
-    const scheduler::Member* member = roster.holder_of(node.name);
-    if (member == nullptr || roster.first.contains(node.name)) continue;
+    const scheduler::Member* member = script.role(node.name).member;
+    if (member == nullptr) continue;
     node.role = std::exchange(node.name, machines.emplace_back(member->node));
     node.allocation = member->allocation;
     node.runs_batch_script = node.manages_steps = node.may_lack_no_kill = false;
   }
   if (machines.empty()) return {};
-  for (const NodeId node : std::set(spec.first_nodes.begin(), spec.first_nodes.end()))
-    note_files_on(spec, spec.nodes[node]);
   const auto addresses = FERRY_TRY(scheduler::ask(scheduler::addresses_of(machines)));
   for (protocol::NodeSpec& node : spec.nodes) {
     if (addresses.contains(node.name)) node.address = {addresses.at(node.name)};
@@ -209,29 +226,54 @@ std::optional<std::string> TakenSeats::find_new(const protocol::JobSpec& spec) {
   return std::nullopt;
 }
 
-void release_roles_without_ranks(const protocol::JobSpec& spec) {
-  if (spec.agents.launcher != Launcher::slurm || scheduler::allocation_of_ferry_sbatch().empty())
-    return;
-  const std::set first_nodes(spec.first_nodes.begin(), spec.first_nodes.end());
-  for (NodeId node = 0; node < spec.node_count(); ++node) {
-    if (!first_nodes.contains(node)) launchers_locks().release(spec.nodes[node].role);
+Result<bool> HeldSeats::hold(const protocol::JobSpec& spec) {
+  const protocol::RejoinConfig& config = spec.rejoin_config;
+  if (spec.agents.launcher != Launcher::slurm ||
+      !(is_split() || config.borrows || config.hand_back))
+    return true;
+  first_ = spec.agents.allocation;
+  with_ranks_ = roles_with_ranks(spec);
+  for (const protocol::NodeSpec& node : spec.nodes) roles_.insert(role_of(node));
+  locks_.emplace(first_);
+  while (!locks_->try_to_share(roles_)) std::this_thread::sleep_for(timeouts::rejoin_poll_interval);
+  locks_->mark_use(spec.id, with_ranks_);
+  if (!is_split() && !config.borrows) return true;
+  const RoleRecord record = FERRY_TRY(read_role_record(first_));
+  if (is_split() || record.has_moves(first_)) {
+    const Result<ScriptFiles> script = ScriptFiles::read(first_);
+    if (!script && is_split()) return false;
+    if (!FERRY_TRY(are_seats_right(spec, FERRY_TRY(script)))) return false;
+  }
+  FERRY_TRY(add_to_role_record(first_, describe_launch(spec, record)));
+  return true;
+}
+
+void HeldSeats::note_agents_run() {
+  if (locks_) locks_->release(roles_);
+}
+
+void HeldSeats::end_script_if_node_is_lost() const {
+  if (!is_split() || is_carrier() || !may_lack_no_kill) return;
+  const Result<ScriptFiles> script = ScriptFiles::read(first_);
+  if (!script || !script->roster().has_first || script->roster().is_ending) return;
+  for (const std::string& name : with_ranks_) {
+    const ScriptFiles::Role role = script->role(name);
+    if (role.start == Start::never) cancel_script(first_, {describe_obstacle(name, role)});
   }
 }
 
-void keep_unsplit_roles_across_exec() {
-  const std::string first = scheduler::allocation_of_ferry_sbatch();
-  const Roster roster = first.empty() ? Roster() : scheduler::read_roster(first).value_or(Roster());
-  if (roster.first.size() <= 1) return;
-  for (const scheduler::Member& member : roster.members) {
-    if (!roster.first.contains(member.role)) launchers_locks().release(member.role);
+// A status would not do, since most scripts go on after a failed run. Slurm too ends a job that
+// loses a node. The wait is for its signal, before which the script must not go on.
+Error cancel_script(const std::string& first, Error loss) {
+  say("{}. A run without them could give a wrong result, so the job is cancelled", loss.message);
+  for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
+    const Result<Roster> roster = scheduler::read_roster(first);
+    if (roster && !roster->has_first) return loss;
+    std::vector<std::string> ids = roster ? roster->all_but("") : std::vector<std::string>();
+    ids.insert(ids.begin(), first);
+    if (const Result<> ended = scheduler::end_allocations(ids); !ended)
+      log_warning("scheduler: cannot cancel the job: {}", ended.error().message);
   }
-  std::ranges::for_each(roster.first, share_role_once);
-  launchers_locks().keep_across_exec();
-}
-
-void note_that_script_borrows(const std::string& allocation) {
-  if (const Result<> noted = write_allocation_note(allocation, borrowing_note, "yes\n"); !noted)
-    say("the script's later runs will not find the borrowed node: {}", noted.error().message);
 }
 
 std::set<std::string> machines_of(const Roster& roster) {
@@ -240,40 +282,6 @@ std::set<std::string> machines_of(const Roster& roster) {
     if (!member.node.empty()) names.insert(member.node);
   }
   return names;
-}
-
-RoleLocks::RoleLocks(const std::string& allocation)
-    : file_(open(path_of_role_locks(allocation).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {}
-
-void RoleLocks::remove(const std::string& allocation) {
-  unlink(path_of_role_locks(allocation).c_str());
-}
-
-void RoleLocks::share(const std::string& role) const {
-  for (struct flock lock : {byte_of(gate_of(role), F_RDLCK), byte_of(role, F_RDLCK)})
-    TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock));
-  release(gate_of(role));
-}
-
-bool RoleLocks::try_to_take(const std::string& role) const {
-  return std::ranges::all_of(std::array{gate_of(role), role}, [this](const std::string& name) {
-    struct flock lock = byte_of(name, F_WRLCK);
-    return fcntl(file_.get(), F_OFD_SETLK, &lock) == 0 || (errno != EAGAIN && errno != EACCES);
-  });
-}
-
-void RoleLocks::release(const std::string& role) const {
-  struct flock lock = byte_of(role, F_UNLCK);
-  fcntl(file_.get(), F_OFD_SETLK, &lock);
-}
-
-void RoleLocks::keep_across_exec() const {
-  fcntl(file_.get(), F_SETFD, 0);
-}
-
-bool RoleLocks::is_free(const std::string& role) const {
-  struct flock lock = byte_of(role, F_WRLCK);
-  return fcntl(file_.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK;
 }
 
 }  // namespace ferry::cli

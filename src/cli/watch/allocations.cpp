@@ -8,7 +8,6 @@
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/launch/places.h"
 #include "scheduler/kill_command.h"
 
 namespace ferry::cli {
@@ -86,37 +85,29 @@ void Allocations::dismiss(NodeId node, const std::shared_ptr<Shrinking>& shrinki
     } else if (answer) {
       to_hand_back_.erase(node);  // it has been undrained
     }
-    if (dismissals_.size() == 1 && !shrinking->given.empty()) spare_other_steps(*shrinking);
+    if (dismissals_.size() == 1 && !shrinking->given.empty())
+      give_up_.examine(shrinking->given, std::bind_front(&Allocations::shrink, this, *shrinking));
     dismissals_.erase(node);
   };
   dismissals_[node] = agent::request(loop_, spec_.nodes[node].address, credentials_,
                                      protocol::Dismiss{}, timeouts::agent_dismissal, hear);
 }
 
-void Allocations::spare_other_steps(Shrinking shrinking) {
-  OtherSteps::Names names;
-  for (const NodeId node : shrinking.given) names.insert(spec_.nodes[node].name);
-  other_steps_.emplace(loop_, spec_, names, [this, shrinking](const auto& in_use) mutable {
-    const NodeNames needed = places_of_other_jobs(spec_);
-    std::erase_if(shrinking.given, [&](NodeId node) {
-      const std::string& name = spec_.nodes[node].name;
-      if (in_use && !in_use->contains(name) && !needed.contains(name)) return false;
-      shrinking.kept.insert(name);
-      note_failure(node, !in_use ? in_use.error().message
-                         : in_use->contains(name)
-                             ? "another step of the allocation runs there"
-                             : "it may have local files of an earlier job, which only a job with "
-                               "ranks there takes along");
-      return true;
-    });
-    if (!shrinking.given.empty()) shrink(shrinking);
-  });
-}
-
-void Allocations::shrink(const Shrinking& shrinking) {
+void Allocations::shrink(Shrinking shrinking, const GiveUp::Verdict& verdict) {
+  std::map<NodeId, std::string> kept = verdict.kept;
+  for (const NodeId node : verdict.free) {
+    if (const Result<> recorded = record_departure(spec_, node); !recorded)
+      kept[node] = recorded.error().message;
+  }
+  for (const auto& [node, why] : kept) {
+    std::erase(shrinking.given, node);
+    shrinking.kept.insert(spec_.nodes[node].name);
+    note_failure(node, why);
+  }
+  if (shrinking.given.empty()) return;
   has_ended_first_ = shrinking.kept.empty();
   programs_.ask(scheduler::shrink(spec_.agents.allocation, shrinking.kept),
-                [this, shrinking](const Result<>& outcome) {
+                [this, shrinking, turn = verdict.turn](const Result<>& outcome) {
                   if (outcome) return note_handed_back(shrinking.given);
                   for (const NodeId node : shrinking.given)
                     note_failure(node, outcome.error().message);
@@ -125,7 +116,8 @@ void Allocations::shrink(const Shrinking& shrinking) {
 
 void Allocations::note_failure(NodeId node, std::string_view why) {
   const auto found = to_hand_back_.find(node);
-  if (found == to_hand_back_.end() || std::exchange(found->second.has_failed, true)) return;
+  if (found == to_hand_back_.end() || why.empty() || found->second.failure == why) return;
+  found->second.failure = why;
   say("{} is empty, but cannot be handed back yet: {}", spec_.nodes[node].name, why);
 }
 

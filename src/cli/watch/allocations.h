@@ -6,7 +6,7 @@
 #include <set>
 
 #include "cli/rejoin/second_allocation.h"
-#include "cli/watch/other_steps.h"
+#include "cli/watch/give_up.h"
 #include "cli/watch/programs.h"
 #include "cli/watch/returns.h"
 
@@ -53,13 +53,12 @@ class Allocations {
   struct HandBack {
     Instant next_attempt;
     bool even_if_last = false;
-    bool has_failed = false;  // and that has been said
+    std::string failure;  // the last that has been said
   };
 
   void give_up_nodes(const Queue& queue, const Guard& guard);
   void dismiss(NodeId node, const std::shared_ptr<Shrinking>& shrinking);
-  void spare_other_steps(Shrinking shrinking);
-  void shrink(const Shrinking& shrinking);
+  void shrink(Shrinking shrinking, const GiveUp::Verdict& verdict);
   void note_failure(NodeId node, std::string_view why);
   void note_handed_back(const std::vector<NodeId>& nodes);
   void request(NodeId node, bool takes_any, const Guard& guard);
@@ -75,7 +74,7 @@ class Allocations {
   std::set<std::string> requested_;  // the names of all requests so far
   std::string last_failure_;         // of sbatch, so that it is said once
   std::map<NodeId, net::Pending> dismissals_;
-  std::optional<OtherSteps> other_steps_;
+  GiveUp give_up_{loop_, spec_};
   std::weak_ptr<void> advancing_;
   Programs programs_;
 };

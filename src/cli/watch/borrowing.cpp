@@ -86,20 +86,40 @@ void Borrowing::perform(const borrow::GiveBack& give_back) {
         if (answer ? !std::holds_alternative<protocol::Accepted>(answer->reply)
                    : in_touch_.contains(node))
           return end_give_back(node);
-        lender_->may_vacate(node, [this, node](bool may) {
-          if (may) vacate(node);
-          end_give_back(node);
-        });
+        give_up(node);
       });
 }
 
+void Borrowing::give_up(NodeId node) {
+  const auto leave = [this, node](bool releases) {
+    if (const Result<> left = vacate(node, releases); !left)
+      log_info("borrow: {}", left.error().message);
+    end_give_back(node);
+  };
+  if (!lender_->may_release(node)) return leave(false);
+  give_up_.examine({node}, [this, node, leave](const GiveUp::Verdict& verdict) {
+    if (!verdict.free.empty()) return leave(true);
+    const std::string& why = verdict.kept.at(node);
+    if (!why.empty() && why != why_kept_[node])
+      say("{} is empty, but cannot be given back yet: {}", spec_.nodes[node].name, why);
+    why_kept_[node] = why;
+    end_give_back(node);
+  });
+}
+
 // The root refuses once the job has ended. Its files may then be on their way to this machine.
-void Borrowing::vacate(NodeId node) {
+// Another watch may have vacated the place meanwhile, and has then released the machine.
+Result<> Borrowing::vacate(NodeId node, bool releases) {
   const protocol::NodeSpec machine = spec_.nodes[node];
-  if (const Result<> vacated = vacate_place(contact_, node, machine); !vacated)
-    return log_info("borrow: {}", vacated.error().message);
-  lender_->release({machine.name, machine.allocation}, true, machine.role);
+  if (machine.is_vacant()) return {};
+  FERRY_TRY(vacate_place(contact_, node, machine));
+  why_kept_.erase(node);
+  const Result<> recorded = releases ? record_departure(spec_, node) : Result<>();
+  if (!recorded) say("{} is not given back: {}", machine.name, recorded.error().message);
+  if (releases && recorded)
+    lender_->release({machine.name, machine.allocation}, true, machine.role);
   on_change_();
+  return {};
 }
 
 void Borrowing::end_give_back(NodeId node) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cli/reach.h"
+#include "cli/watch/give_up.h"
 #include "cli/watch/lender.h"
 
 namespace ferry::cli {
@@ -24,7 +25,8 @@ class Borrowing {
   void perform(const protocol::borrow::GiveBack& give_back);
   void perform(const protocol::borrow::Retire& retire);
   void perform(const protocol::borrow::Tell& tell);
-  void vacate(NodeId node);
+  void give_up(NodeId node);
+  Result<> vacate(NodeId node, bool releases);
   void end_give_back(NodeId node);
 
   net::Loop& loop_;
@@ -36,6 +38,8 @@ class Borrowing {
   std::map<std::string, Lender::Loan> offers_;  // the last for each role
   std::set<NodeId> in_touch_;
   std::map<NodeId, net::Pending> dismissals_;
+  std::map<NodeId, std::string> why_kept_;  // as last said
+  GiveUp give_up_{loop_, spec_};
   Programs programs_;
   net::Timer soon_;
 };

@@ -22,6 +22,8 @@ class CommandLender : public Lender {
                   [done](const Result<std::string>& output) { done(read_answer(output)); });
   }
 
+  bool may_release(NodeId) const override { return !spec_.rejoin_config.release_command.empty(); }
+
   void release(const Loan& loan, bool, const std::string&) override {
     if (spec_.rejoin_config.release_command.empty()) return;
     ++releases_;

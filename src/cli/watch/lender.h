@@ -22,8 +22,8 @@ class Lender {
 
   // Whether the drained node's agent may be dismissed now.
   virtual bool may_dismiss(NodeId /*node*/) { return true; }
-  // Then, whether its place may be vacated. `done` may be called at once.
-  virtual void may_vacate(NodeId /*node*/, std::function<void(bool)> done) { done(true); }
+  // Whether the machine is this job's to release. Otherwise it only leaves the job.
+  virtual bool may_release(NodeId /*node*/) const { return true; }
   // The job no longer has this machine, or could not take it in.
   virtual void release(const Loan& loan, bool has_joined, const std::string& role) = 0;
 

@@ -8,6 +8,7 @@
 #include "cli/launch/ended_steps.h"
 #include "cli/launch/launchers.h"
 #include "net/callee_state.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 namespace {
@@ -20,53 +21,39 @@ bool has_left(const Result<agent::Response>& answer) {
 
 }  // namespace
 
-OtherSteps::OtherSteps(net::Loop& loop, const protocol::JobSpec& spec, Names nodes,
-                       std::function<void(Result<Names>)> done)
-    : loop_(loop),
-      own_step_(spec.agents.step_name),
-      nodes_(std::move(nodes)),
-      done_(std::move(done)) {
-  const auto hear = [this, id = spec.agents.allocation](const Result<scheduler::Steps>& steps) {
-    if (!steps) return std::exchange(done_, nullptr)(tl::unexpected(steps.error()));
-    if (steps->is_in_doubt)
-      return std::exchange(
-          done_, nullptr)(fail("the node that manages the allocation's steps lists none"));
-    std::vector<scheduler::Step> running = steps->listed;
-    std::erase_if(running, [&](const auto& step) { return has_step_ended(id, step.name); });
-    examine(running);
-  };
-  calls_.push_back(scheduler::steps_of(spec.agents.allocation)(loop, hear));
-}
-
 // Only of another ferry job can it be known that it has left a node: its agent there is gone.
-void OtherSteps::examine(const std::vector<scheduler::Step>& steps) {
+Result<std::set<std::string>> find_nodes_in_use(const std::string& allocation,
+                                                const std::set<std::string>& nodes,
+                                                const std::string& own_step) {
+  const scheduler::Steps steps = FERRY_TRY(scheduler::ask(scheduler::steps_of(allocation)));
+  if (steps.is_in_doubt) return fail("the node that manages the allocation's steps lists none");
   const std::vector<agent::Contact> jobs = agent::read_contacts();
-  for (const scheduler::Step& step : steps) {
+  net::Loop loop;
+  std::set<std::string> in_use;
+  std::vector<net::Pending> calls;
+  std::size_t answers = 0;
+  for (const scheduler::Step& step : steps.listed) {
+    if (step.name == own_step || has_step_ended(allocation, step.name)) continue;
     const auto job = std::ranges::find(jobs, step.name, [](const agent::Contact& contact) {
       return step_name_of(contact.credentials.job);
     });
-    for (const std::string& name : nodes_) {
-      if (step.name == own_step_ || !step.nodes.contains(name)) continue;
+    for (const std::string& name : nodes) {
+      if (!step.nodes.contains(name)) continue;
       const auto node = job != jobs.end() ? job->find_node(name) : std::nullopt;
-      if (!node) {
-        in_use_.insert(name);
-        continue;
+      const auto hear = [&, name](const Result<agent::Response>& answer) {
+        if (!has_left(answer)) in_use.insert(name);
+        if (++answers == calls.size()) loop.stop();
+      };
+      if (node) {
+        calls.push_back(agent::request(loop, job->nodes[*node].address, job->credentials,
+                                       protocol::Ping{}, timeouts::agent_dismissal, hear));
+      } else {
+        in_use.insert(name);
       }
-      ++unanswered_;
-      calls_.push_back(agent::request(loop_, job->nodes[*node].address, job->credentials,
-                                      protocol::Ping{}, timeouts::agent_dismissal,
-                                      [this, name](const auto& answer) {
-                                        if (!has_left(answer)) in_use_.insert(name);
-                                        --unanswered_;
-                                        finish_if_answered();
-                                      }));
     }
   }
-  finish_if_answered();
-}
-
-void OtherSteps::finish_if_answered() {
-  if (unanswered_ == 0) std::exchange(done_, nullptr)(in_use_);
+  while (answers < calls.size()) loop.run();
+  return in_use;
 }
 
 }  // namespace ferry::cli

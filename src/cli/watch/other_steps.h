@@ -1,32 +1,16 @@
 // Slurm kills every process of an allocation on a node that leaves it. This finds the nodes on
-// which steps other than the job's own may still have one.
+// which its steps may still have one.
 #pragma once
 
-#include <list>
+#include <set>
 
-#include "scheduler/steps.h"
+#include "base/result.h"
 
 namespace ferry::cli {
 
-class OtherSteps {
- public:
-  using Names = std::set<std::string>;
-
-  // `done` gets those of `nodes` that are in use.
-  OtherSteps(net::Loop& loop, const protocol::JobSpec& spec, Names nodes,
-             std::function<void(Result<Names>)> done);
-
- private:
-  void examine(const std::vector<scheduler::Step>& steps);
-  void finish_if_answered();
-
-  net::Loop& loop_;
-  std::string own_step_;
-  Names nodes_;
-  std::function<void(Result<Names>)> done_;
-  Names in_use_;
-  std::size_t unanswered_ = 0;
-  std::list<net::Pending> calls_;
-};
+// Those of `nodes` that a step other than `own_step` uses. Blocks.
+Result<std::set<std::string>> find_nodes_in_use(const std::string& allocation,
+                                                const std::set<std::string>& nodes,
+                                                const std::string& own_step = {});
 
 }  // namespace ferry::cli

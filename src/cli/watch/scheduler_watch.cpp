@@ -7,6 +7,7 @@
 #include "base/hostlist.h"
 #include "base/installation.h"
 #include "base/log.h"
+#include "base/loss.h"
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/rejoin.h"
@@ -212,9 +213,22 @@ void SchedulerWatch::note_state(NodeId id, const scheduler::NodeState& state) {
   if (allocations_.take_handed_back(id) || returns) node.actions = {};
 }
 
-void SchedulerWatch::report_down_nodes(std::span<const protocol::NodeView> views) {
+// Under `ferry sbatch` a node is kept until the files under its own paths have been carried, so
+// those of exited ranks need not fail its drain.
+void SchedulerWatch::note_ranks(NodeId id, const protocol::NodeSummary& report) {
+  Node& node = nodes_[id];
+  const bool is_carried = !scheduler::allocation_of_ferry_sbatch().empty() &&
+                          !report.ranks.empty() && report.running() == 0 &&
+                          std::ranges::none_of(report.ranks, &protocol::RankSpan::has_store);
+  if (is_carried && !node.has_only_exited && node.actions.next_drain != never)
+    node.actions.next_drain = {};
+  node.has_only_exited = is_carried && (node.has_only_exited || node.actions.next_drain != never);
+}
+
+void SchedulerWatch::on_view(std::span<const protocol::NodeView> views) {
   protocol::NodesDown down;
   for (NodeId id = 0; id < views.size(); ++id) {
+    note_ranks(id, views[id].report);
     if (nodes_[id].state.is_down && !views[id].in_touch) down.nodes.push_back(id);
   }
   const auto root = std::ranges::find_if(views, [](const protocol::NodeView& view) {
@@ -257,6 +271,8 @@ void SchedulerWatch::drain(const Nodes& nodes) {
   arguments.insert(
       arguments.end(),
       {"--stay-on", "--reason", splits ? "another has come for it" : "Slurm wants the node back"});
+  if (std::ranges::all_of(nodes, [this](NodeId id) { return nodes_[id].has_only_exited; }))
+    arguments.push_back(fmt::format("--accept={}", name_of(Loss::exited_files)));
   if (const Instant end = nodes_[nodes.front()].ends_at; end != never && end > Clock::now())
     arguments.push_back(fmt::format("--deadline={:.3f}", to_seconds(end - Clock::now())));
   programs_.run(std::move(arguments), [this, nodes, names = names_of(nodes)](const auto& output) {

@@ -19,7 +19,7 @@ class SchedulerWatch {
 
   // Tells the root which of the silent nodes the scheduler has set down, so that the job does
   // not wait for them.
-  void report_down_nodes(std::span<const protocol::NodeView> views);
+  void on_view(std::span<const protocol::NodeView> views);
 
   // A borrowed machine has relieved this node of the first allocation.
   void give_back(NodeId id);
@@ -48,6 +48,7 @@ class SchedulerWatch {
     Instant ends_at = never;                         // if its own allocation is running out
     bool splits = false;  // it leaves the first allocation only since a member has come for it
     bool has_refused_split = false;
+    bool has_only_exited = false;  // ranks, whose files can be carried without them
   };
 
   bool has_members() const;
@@ -57,6 +58,7 @@ class SchedulerWatch {
   void note_ends_of_members(scheduler::ByNode<scheduler::NodeState>& states);
   bool is_to_split(NodeId id, const scheduler::Roster& roster) const;
   void note_state(NodeId id, const scheduler::NodeState& state);
+  void note_ranks(NodeId id, const protocol::NodeSummary& report);
   bool leaves_for_reboot(NodeId id) const;
   bool is_wanted_back(NodeId id) const;
   Standing standing_of(NodeId id, const protocol::NodeStatus& status) const;

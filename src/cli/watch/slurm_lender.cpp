@@ -6,6 +6,7 @@
 #include "cli/rejoin/seats.h"
 #include "cli/watch/lender.h"
 #include "cli/watch/other_steps.h"
+#include "protocol/borrow/roles.h"
 #include "scheduler/cluster.h"
 #include "scheduler/members.h"
 
@@ -25,8 +26,7 @@ class SlurmLender : public Lender {
   }
 
   void withdraw(const std::string& role) override {
-    if (const Result<Roster> now = roster())
-      end_members(*now, [&](const Member& each) { return each.role == role && each.node.empty(); });
+    end_unused([&](const Member& each) { return each.role == role && each.node.empty(); });
   }
 
   // The first allocation shrinks only with --hand-back, and dismisses its agents by itself.
@@ -39,49 +39,33 @@ class SlurmLender : public Lender {
     return now && !now->first.contains(machine.name);
   }
 
-  void may_vacate(NodeId node, std::function<void(bool)> done) override {
-    const protocol::NodeSpec& machine = spec_.nodes[node];
-    if (machine.allocation.empty() || !has_ranks(machine.role)) return done(true);
-    protocol::JobSpec own{.agents = spec_.agents};
-    own.agents.allocation = machine.allocation;
-    searches_[node] = std::make_unique<OtherSteps>(
-        loop_, own, OtherSteps::Names{machine.name},
-        [done](const Result<OtherSteps::Names>& in_use) { done(in_use && in_use->empty()); });
-  }
+  // The machine of a role without ranks is left to the runs that have some, and to the tender.
+  bool may_release(NodeId node) const override { return has_ranks(spec_.nodes[node].role); }
 
   void note_joined(const Loan& loan, const std::string& role) override {
-    const auto is_in_first = [&](const protocol::NodeSpec& node) {
-      return node.role == role && !node.is_vacant() && node.allocation.empty();
-    };
-    if (has_ranks(role) && std::ranges::none_of(spec_.nodes, is_in_first))
-      note_files_on(spec_, {.role = role, .allocation = loan.allocation});
+    has_borrowed_ = true;
+    const std::string& first = spec_.agents.allocation;
+    const Result<> noted = read_role_record(first).and_then([&](const RoleRecord& record) {
+      if (!record.files_of(role).holder.allocation.empty()) return Result<>();
+      return add_to_role_record(first, RoleRecord::next(role, {loan.allocation, loan.machine}));
+    });
+    if (!noted) say("{}", noted.error().message);
   }
 
-  // A node on which this job has had no rank may have local files of the script's earlier runs.
   void release(const Loan& loan, bool has_joined, const std::string& role) override {
-    if (has_joined && !has_ranks(role)) return;
     const std::string& first = spec_.agents.allocation;
     read_at_ = {};
-    if (has_joined) {
-      note_stay(first, loan.allocation.empty() ? first : loan.allocation, loan.machine);
-      if (have_ranks_begun_on(loan.machine)) note_files_taken_along(spec_, loan.machine, role);
-      note_files_leave(spec_, role, loan.allocation);
-    }
-    if (loan.allocation.empty()) return;
-    const Result<> ended = scheduler::end_allocations({loan.allocation});
-    if (!ended) return say("cannot give {} back: {}", loan.machine, ended.error().message);
-    if (has_joined) say("handed {} back to Slurm", loan.machine);
+    if (!has_joined)
+      return end_unused([&](const Member& each) { return each.allocation == loan.allocation; });
+    note_stay(first, loan.allocation.empty() ? first : loan.allocation, loan.machine);
+    if (have_ranks_begun_on(loan.machine)) note_files_taken_along(spec_, loan.machine, role);
+    if (!loan.allocation.empty()) cancel(loan);
   }
 
   // Later runs of the script need only the members whose role has left the first allocation.
   void finish() override {
-    if (!has_asked_ || !scheduler::allocation_of_ferry_sbatch().empty()) return;
-    read_at_ = {};
-    const Result<Roster> now = roster();
-    if (!now) return;
-    end_members(*now, [&](const Member& each) {
-      return now->first.contains(each.role) || now->holder_of(each.role) != &each;
-    });
+    if (has_borrowed_ && scheduler::allocation_of_ferry_sbatch().empty())
+      end_unused([](const Member&) { return true; });
   }
 
  private:
@@ -101,8 +85,7 @@ class SlurmLender : public Lender {
 
   bool have_ranks_begun_on(const std::string& machine) const {
     return std::ranges::any_of(spec_.first_nodes, [&](NodeId node) {
-      const protocol::NodeSpec& place = spec_.nodes[node];
-      return machine == (place.former.empty() ? place.name : place.former.front().name);
+      return machine == protocol::borrow::first_machine_of(spec_.nodes[node]);
     });
   }
 
@@ -110,14 +93,41 @@ class SlurmLender : public Lender {
     return std::ranges::count(spec_.nodes, member.allocation, &protocol::NodeSpec::allocation) > 0;
   }
 
+  // A member that runs may be a role's holder, or have another run's ranks.
   template <class Predicate>
-  void end_members(const Roster& now, Predicate is_meant) {
-    std::vector<std::string> ids;
-    for (const Member& member : now.members) {
-      if (is_meant(member)) ids.push_back(member.allocation);
-    }
-    if (const Result<> ended = scheduler::end_allocations(ids); !ended)
+  void end_unused(Predicate is_meant) {
+    read_at_ = {};
+    const Result<> ended =
+        ScriptFiles::read(spec_.agents.allocation).and_then([&](const auto& now) {
+          std::vector<std::string> ids;
+          for (const Member& member : now.roster().members) {
+            if (is_meant(member) && (member.node.empty() || is_unused(member, now)))
+              ids.push_back(member.allocation);
+          }
+          return scheduler::end_allocations(ids);
+        });
+    if (!ended)
       log_warning("scheduler: cannot cancel requests for nodes: {}", ended.error().message);
+  }
+
+  bool is_unused(const Member& member, const ScriptFiles& now) const {
+    const ScriptFiles::Role role = now.role(member.role);
+    if (role.member == &member && role.start != protocol::borrow::Start::after_run) return false;
+    if (role.files.holder.allocation == member.allocation) return false;
+    const auto in_use = find_nodes_in_use(member.allocation, {member.node}, spec_.agents.step_name);
+    return in_use && in_use->empty();
+  }
+
+  // The order is repeated until Slurm takes it.
+  void cancel(const Loan& loan) {
+    const Result<> ended = scheduler::end_allocations({loan.allocation});
+    if (ended) {
+      cancellations_.erase(loan.allocation);
+      return say("handed {} back to Slurm", loan.machine);
+    }
+    const auto [retry, is_first] = cancellations_.try_emplace(loan.allocation, loop_);
+    if (is_first) say("cannot give {} back yet: {}", loan.machine, ended.error().message);
+    retry->second.after(timeouts::borrow_retry_max, [this, loan] { cancel(Loan(loan)); });
   }
 
   Result<Loan> find_loan(const protocol::borrow::Ask& wish) {
@@ -126,7 +136,9 @@ class SlurmLender : public Lender {
     std::ignore = scheduler::end_allocations(now.doubles);
     const Member* waiting = nullptr;
     for (const Member& member : now.members) {
-      if (member.role != wish.role || is_in_job(member)) continue;
+      if (member.role != wish.role || is_in_job(member) ||
+          cancellations_.contains(member.allocation))
+        continue;
       if (member.node.empty()) waiting = &member;
       if (member.node.empty() || member.is_preempted) continue;
       if (!clear_old_files(spec_.agents.allocation, member, spec_.id)) return fail("");
@@ -153,8 +165,7 @@ class SlurmLender : public Lender {
   Result<Loan> request(const protocol::borrow::Ask& wish, const Roster& now,
                        const std::vector<std::string>& excluded) {
     if (!now.has_first || now.is_ending) return fail("the job's first allocation has ended");
-    has_asked_ = true;
-    note_that_script_borrows(spec_.agents.allocation);
+    has_borrowed_ = true;
     const auto id = scheduler::request_member(spec_.agents.allocation, now, wish.role,
                                               {.excluded = excluded,
                                                .constraint = spec_.rejoin_config.constraint,
@@ -173,9 +184,9 @@ class SlurmLender : public Lender {
   std::function<void(NodeId)> hand_back_;
   Result<Roster> roster_;
   Instant read_at_;
-  bool has_asked_ = false;
+  bool has_borrowed_ = false;                                   // or has asked to
   std::map<std::string, std::vector<std::string>> exclusions_;  // of each role's last request
-  std::map<NodeId, std::unique_ptr<OtherSteps>> searches_;
+  std::map<std::string, net::Timer> cancellations_;             // that have failed, by allocation
 };
 
 }  // namespace

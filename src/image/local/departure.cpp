@@ -26,6 +26,7 @@
 #include "image/local/seal.h"
 #include "image/local/store_sites.h"
 #include "image/local/tree_sender.h"
+#include "image/local/uncopied_files.h"
 #include "image/local/unused_disks.h"
 #include "image/local/view.h"
 #include "image/proc.h"
@@ -824,11 +825,14 @@ struct Departure::State {
     const Writers writers =
         sources->all.empty() ? Writers() : Writers(pids, is_last && !leaves_ranks_running);
     std::vector<Tree> trees;
+    DiskCopy copy{unix_time()};
     for (Source& source : sources->all) {
       source.ledger = FERRY_TRY(ledger_of(source));
       FERRY_TRY(room.add_ledger(source.ledger, source.path));
       trees.push_back(FERRY_TRY(walk_source(source, room)));
+      copy.roots.push_back({source.path, count_own_files(trees.back())});
     }
+    if (is_last && !store) scope.departures->note_copy(std::move(copy));
     FERRY_TRY(check_none_left_behind(*sources, trees));
     FERRY_TRY(check_nothing_written_here(pids));
     if (is_first) choose_others_files(trees);

@@ -84,6 +84,16 @@ void Ledgers::add(const std::string& root, const Ledger& news) {
   ledgers_[root].merge(news);
 }
 
+void Ledgers::note_copy(DiskCopy copy) {
+  const std::scoped_lock lock(mutex_);
+  last_copy_ = std::move(copy);
+}
+
+DiskCopy Ledgers::last_copy() const {
+  const std::scoped_lock lock(mutex_);
+  return last_copy_;
+}
+
 std::vector<std::string> Ledgers::roots() const {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> roots;

@@ -14,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "base/disk_copy.h"
 #include "base/time.h"
 
 namespace ferry::image::local {
@@ -67,10 +68,13 @@ class Ledgers {
   Ledger of(const std::string& root) const;
   void add(const std::string& root, const Ledger& news);
   std::vector<std::string> roots() const;  // that have had a file
+  void note_copy(DiskCopy copy);           // of the last pass of a group that has no store
+  DiskCopy last_copy() const;
 
  private:
   mutable std::mutex mutex_;
   std::map<std::string, Ledger> ledgers_;
+  DiskCopy last_copy_;
 };
 
 }  // namespace ferry::image::local

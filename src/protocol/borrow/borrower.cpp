@@ -149,8 +149,10 @@ void Borrower::review(NodeId node, std::span<const NodeId> role, Views views, bo
 }
 
 void Borrower::on_give_back_ended(NodeId node, Instant now) {
-  if (const auto idle = idle_.find(node); idle != idle_.end())
-    idle->second.due = now + timeouts::give_back_retry;
+  if (!idle_.contains(node)) return;
+  Idle& idle = idle_.at(node);
+  idle.delay = std::clamp(2 * idle.delay, timeouts::give_back_retry, timeouts::borrow_retry_max);
+  idle.due = now + idle.delay;
 }
 
 }  // namespace ferry::protocol::borrow

@@ -70,7 +70,8 @@ class Borrower {
   struct Idle {
     Generation machine = 0;
     bool is_open = false;
-    Instant due;  // never while a GiveBack is under way
+    Instant due;       // never while a GiveBack is under way
+    Duration delay{};  // after the last that has failed
   };
 
   using Views = std::span<const NodeView>;

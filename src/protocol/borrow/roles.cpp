@@ -1,6 +1,5 @@
 #include "protocol/borrow/roles.h"
 
-#include <map>
 #include <set>
 
 namespace ferry::protocol::borrow {
@@ -14,22 +13,39 @@ void add_vacant_places(JobSpec& spec) {
   spec.nodes.resize(2 * spec.nodes.size() + 1, vacant);
 }
 
-std::vector<NodeSpec> as_homes(const JobSpec& spec) {
-  std::vector<NodeSpec> nodes = spec.nodes;
-  if (!spec.rejoin_config.borrows) return nodes;
+std::optional<NodeId> home_of(const JobSpec& spec, const std::string& role,
+                              std::optional<NodeId> leaving) {
   const auto joined_at = [&](NodeId node) {
     return spec.nodes[node].former.empty() ? Duration() : spec.nodes[node].former.back().until;
   };
-  std::map<std::string, NodeId> present;
-  for (NodeId node = 0; node < nodes.size(); ++node) {
-    if (nodes[node].is_vacant()) continue;
-    NodeId& longest = present.try_emplace(nodes[node].role, node).first->second;
-    if (joined_at(node) < joined_at(longest)) longest = node;
+  std::optional<NodeId> longest;
+  for (NodeId node = 0; node < spec.node_count(); ++node) {
+    if (spec.nodes[node].is_vacant() || spec.nodes[node].role != role || node == leaving) continue;
+    if (!longest || joined_at(node) < joined_at(*longest)) longest = node;
   }
+  return longest;
+}
+
+const std::string& first_machine_of(const NodeSpec& place) {
+  return place.former.empty() ? place.name : place.former.front().name;
+}
+
+NodeSpec vacated(NodeSpec place, Duration now) {
+  place.former.push_back({place.name, now});
+  place.vacate();
+  place.allocation.clear();
+  place.may_lack_no_kill = place.under_other_scheduler = false;
+  return place;
+}
+
+std::vector<NodeSpec> as_homes(const JobSpec& spec) {
+  std::vector<NodeSpec> nodes = spec.nodes;
+  if (!spec.rejoin_config.borrows) return nodes;
   for (const NodeId first : std::set(spec.first_nodes.begin(), spec.first_nodes.end())) {
-    const auto home = present.find(nodes[first].role);
-    if (home == present.end() || home->second == first) continue;
-    std::vector<FormerMachine>& former = nodes[home->second].former;
+    if (nodes[first].former.empty()) continue;
+    const std::optional<NodeId> home = home_of(spec, nodes[first].role);
+    if (!home || *home == first) continue;
+    std::vector<FormerMachine>& former = nodes[*home].former;
     former.insert(former.begin(), nodes[first].former.begin(), nodes[first].former.end());
     nodes[first].former.clear();
   }

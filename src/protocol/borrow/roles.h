@@ -10,6 +10,13 @@ namespace ferry::protocol::borrow {
 // once, and one more for when the nodes that have left keep theirs.
 void add_vacant_places(JobSpec& spec);
 
+// The present machine that has served the role longest, apart from `leaving`.
+std::optional<NodeId> home_of(const JobSpec& spec, const std::string& role,
+                              std::optional<NodeId> leaving = {});
+
+const std::string& first_machine_of(const NodeSpec& place);
+NodeSpec vacated(NodeSpec place, Duration now);  // a Unix time
+
 // The nodes, with each role's former machines listed at its present one.
 std::vector<NodeSpec> as_homes(const JobSpec& spec);
 

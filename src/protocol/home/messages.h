@@ -24,6 +24,7 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/disk_copy.h"
 #include "protocol/home/store_entry.h"
 #include "protocol/job_spec.h"
 
@@ -171,6 +172,19 @@ struct Hello {
   bool is_early = false;  // as in Bring; the callee may leave at any time
 };
 
+// For the files that a copy lacks, before a node is given up. Gathered::old_files names some.
+struct Look {
+  struct Node {
+    std::string name;
+    DiskCopy copy;
+  };
+  std::vector<Node> copies;
+  Bytes callers_disks;  // an image::local::Disks
+  DeclaredDirectories declared;
+  std::string working_directory;
+  std::string log_directory;
+};
+
 // Answered by Gathered or Refused. The holder works only on the stores whose first node is listed,
 // so an empty list is a mere question.
 struct Gather {
@@ -194,6 +208,7 @@ struct Gather {
   std::vector<OldFile> old_files;  // that the node is asked for
   std::string outdated_root;       // if it is to set those aside, with the job's early copies there
   HealthCheck health_check;
+  Look look;
 
   bool covers(JobId other) const {
     return job ? other == *job : std::ranges::count(running_jobs, other) == 0;

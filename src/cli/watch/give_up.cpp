@@ -1,0 +1,86 @@
+#include "cli/watch/give_up.h"
+
+#include "agent/contact.h"
+#include "agent/home/returns_directory.h"
+#include "base/installation.h"
+#include "base/json.h"
+#include "base/log.h"
+#include "base/text.h"
+#include "base/timeouts/rejoin.h"
+#include "cli/rejoin/role_files.h"
+#include "protocol/borrow/roles.h"
+
+namespace ferry::cli {
+
+using protocol::Launcher;
+
+// Stand-in nodes are all on this machine.
+void GiveUp::examine(const std::vector<NodeId>& nodes, std::function<void(Verdict)> done) {
+  if (spec_.agents.launcher == Launcher::stand_in) return done({nodes});
+  const auto examination = examinations_.insert(
+      examinations_.end(), {nodes, std::move(done), std::make_unique<net::Timer>(loop_)});
+  if (spec_.agents.launcher == Launcher::slurm)
+    examination->locks = std::make_shared<RoleLocks>(spec_.agents.allocation);
+  await_turn(examination);
+}
+
+void GiveUp::await_turn(Place examination) {
+  RoleLocks::Roles roles;
+  Programs::Arguments arguments = {own_executable(), "watch", "--job",
+                                   agent::format_job_id(spec_.id)};
+  for (const NodeId node : examination->nodes) {
+    roles.insert(role_of(spec_.nodes[node]));
+    arguments.push_back("--examine=" + spec_.nodes[node].name);
+  }
+  if (examination->locks && !examination->locks->try_to_take(roles))
+    return examination->timer->after(timeouts::rejoin_poll_interval,
+                                     [=, this] { await_turn(examination); });
+  examination->timer->after(timeouts::examine_machines,
+                            [=, this] { end(examination, fail("its examination has timed out")); });
+  examination->program =
+      scheduler::output_of(arguments)(loop_, [=, this](const Result<std::string>& output) {
+        examination->timer->after(0s, [=, this] { end(examination, output); });
+      });
+}
+
+// The findings are the last line, and have an empty reason for each machine that may go.
+void GiveUp::end(Place examination, const Result<std::string>& output) {
+  if (!output) log_warning("borrow: {}", output.error().message);
+  const std::string text = output.value_or("");
+  const std::vector<std::string_view> lines = split(text, "\n");
+  const Json findings = Json::parse(lines.empty() ? "" : lines.back(), nullptr, false);
+  Verdict verdict{.turn = examination->locks};
+  for (const NodeId node : examination->nodes) {
+    const auto finding = findings.find(spec_.nodes[node].name);
+    if (finding != findings.end() && *finding == "") {
+      verdict.free.push_back(node);
+    } else {
+      verdict.kept[node] = finding != findings.end() ? finding->get<std::string>() : "";
+    }
+  }
+  const auto done = std::move(examination->done);
+  examinations_.erase(examination);
+  done(std::move(verdict));
+}
+
+// A machine that is not the role's holder has none of its files.
+Result<> record_departure(const protocol::JobSpec& spec, NodeId node) {
+  if (spec.agents.launcher != Launcher::slurm || !spec.rejoin_config.borrows) return {};
+  const std::string& first = spec.agents.allocation;
+  const protocol::NodeSpec& machine = spec.nodes[node];
+  const protocol::borrow::Holder holder = holder_on(spec, machine);
+  const protocol::borrow::RoleFiles files =
+      FERRY_TRY(read_role_record(first)).files_of(machine.role);
+  if (files.holder != holder) return {};
+  const auto stores = FERRY_TRY(agent::home::read_stores(spec.id)).owed();
+  const bool has_files = files.state == protocol::borrow::RoleFiles::State::in_stores ||
+                         std::ranges::any_of(stores, [&](const protocol::home::StoreEntry& store) {
+                           return store.was_used && store.first_node == machine.name;
+                         });
+  std::string lines = RoleRecord::left(machine.role, machine.name, has_files);
+  if (const auto next = protocol::borrow::home_of(spec, machine.role, node))
+    lines += RoleRecord::next(machine.role, holder_on(spec, spec.nodes[*next]));
+  return add_to_role_record(first, lines);
+}
+
+}  // namespace ferry::cli

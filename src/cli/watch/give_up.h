@@ -1,0 +1,49 @@
+// The only way in which a job gives a machine up: with its role locked, and upon proof that nothing
+// else runs there and that its files are elsewhere.
+#pragma once
+
+#include <list>
+
+#include "cli/rejoin/role_locks.h"
+#include "cli/watch/programs.h"
+
+namespace ferry::cli {
+
+class GiveUp {
+ public:
+  struct Verdict {
+    std::vector<NodeId> free;            // these may go, once record_departure() has succeeded
+    std::map<NodeId, std::string> kept;  // with the reason, unless the job's end is that
+    std::shared_ptr<const void> turn;    // their roles are locked for as long as a copy exists
+  };
+
+  GiveUp(net::Loop& loop, const protocol::JobSpec& spec) : loop_(loop), spec_(spec) {}
+
+  // The nodes must have no agent of this job any more. Under Slurm they are in one allocation.
+  void examine(const std::vector<NodeId>& nodes, std::function<void(Verdict)> done);
+
+ private:
+  struct Examination {
+    std::vector<NodeId> nodes;
+    std::function<void(Verdict)> done;
+    std::unique_ptr<net::Timer> timer;
+    std::shared_ptr<const RoleLocks> locks;
+    net::Pending program;
+  };
+  using Place = std::list<Examination>::iterator;
+
+  void await_turn(Place examination);
+  void end(Place examination, const Result<std::string>& output);
+
+  net::Loop& loop_;
+  const protocol::JobSpec& spec_;
+  std::list<Examination> examinations_;
+};
+
+// What examine() has another process do, since it blocks. It prints its findings.
+Result<> examine_machines(const std::string& job, const std::vector<std::string>& names);
+
+// Before a machine of a script is released. `spec` must still have it.
+Result<> record_departure(const protocol::JobSpec& spec, NodeId node);
+
+}  // namespace ferry::cli
