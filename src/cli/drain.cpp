@@ -106,21 +106,24 @@ std::vector<NodeId> find_candidates(const Contact& contact, const Completions& c
   return nodes;
 }
 
-// A borrowed machine joins during the drain, at a place that was vacant when the command began.
-// All that the command knew may have been given back since.
+// A borrowed machine joins during the drain, at a place that was vacant or another machine's when
+// the command began. It may have been given back since, like all that the command knew.
 Contact with_borrowed_machines(Contact contact, const Completions& completions, Instant limit) {
-  std::set<NodeId> unnamed;
+  std::set<NodeId> destinations;
   for (const auto& [node, completion] : completions) {
     if (!completion) continue;
     for (const move::Outcome& outcome : completion->outcomes) {
-      if (contact.nodes.at(outcome.destination).is_vacant()) unnamed.insert(outcome.destination);
+      if (!completions.contains(outcome.destination)) destinations.insert(outcome.destination);
     }
   }
-  if (unnamed.empty()) return contact;
   Contact later = contact;
-  later.learn_from_file();
-  if (const auto spec = fetch_spec(later, limit)) {
-    for (const NodeId node : unnamed) contact.nodes[node] = spec->nodes.at(node);
+  const bool may_borrow =
+      later.learn_from_file() || std::ranges::any_of(contact.nodes, &protocol::NodeSpec::is_vacant);
+  if (destinations.empty() || !may_borrow) return contact;
+  if (const auto spec = fetch_spec(later, limit)) later.nodes = spec->nodes;
+  for (const NodeId node : destinations) {
+    protocol::NodeSpec& place = contact.nodes.at(node) = later.nodes.at(node);
+    if (place.is_vacant() && !place.former.empty()) place.name = place.former.back().name;
   }
   return contact;
 }

@@ -56,6 +56,7 @@ int Foreground::follow() {
   if (!job_exit_->reason.empty()) say("{}", job_exit_->reason);
   if (detach_outcome_ == Console::DetachOutcome::job_over) {
     drained_.record_files_away(console_.spec(), console_.reported_stores());
+    note_released_hosts(console_.spec());
     job_exit_->exit_status = homecoming_.finish(job_exit_->exit_status);
     drained_.record_empty_nodes(console_.spec(), homecoming_.stores().all());
     log_.end(*job_exit_);
@@ -73,7 +74,7 @@ net::Signals Foreground::catch_signals(net::Loop& loop, const protocol::JobSpec&
                                        std::function<void(int)> handle) {
   std::vector numbers{SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGTSTP, SIGCONT};
   if (spec.rules.passes_quit_on) numbers.push_back(SIGQUIT);
-  struct sigaction inherited{};
+  struct sigaction inherited {};
   sigaction(SIGXCPU, nullptr, &inherited);
   if (inherited.sa_handler != SIG_IGN) numbers.push_back(SIGXCPU);
   return {loop, numbers, std::move(handle)};

@@ -69,7 +69,8 @@ Result<pid_t> start_agent(const protocol::JobSpec& spec, const Contact& contact,
 
 Result<pid_t> take_place(Contact& contact, NodeId node, const Host& host,
                          const RejoinArguments& options) {
-  const protocol::JobSpec spec = FERRY_TRY(plan_replacement(contact, node, host));
+  const protocol::JobSpec spec =
+      FERRY_TRY(plan_replacement(contact, FERRY_TRY(fetch_spec(contact)), node, host));
   return start_agent(spec, contact, node, options,
                      std::bind_front(enter_machine, std::ref(contact), node, spec.nodes[node]));
 }

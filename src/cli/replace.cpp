@@ -76,7 +76,7 @@ Result<> bring_in(Contact& contact, const JobSpec& current, NodeId node, const H
                   bool has_place, const std::optional<Borrowed>& borrowed = {}) {
   if (has_place && serves(contact, node)) return {};
   const JobSpec spec =
-      has_place ? current : FERRY_TRY(plan_replacement(contact, node, host, borrowed));
+      has_place ? current : FERRY_TRY(plan_replacement(contact, current, node, host, borrowed));
   Introduce introduce;
   if (!has_place)
     introduce = std::bind_front(enter_machine, std::ref(contact), node, spec.nodes[node]);
@@ -102,8 +102,12 @@ struct ReplaceArguments : MoveArguments {
 
 Result<int> bring_in_borrowed(const ReplaceArguments& options) {
   Contact contact = FERRY_TRY(find_job(options.job));
-  FERRY_TRY(inquire_and_update(contact));
-  const JobSpec spec = FERRY_TRY(fetch_spec(contact));
+  JobSpec spec;
+  FERRY_TRY(despite_silence(contact, [&]() -> Result<> {
+    FERRY_TRY(inquire_and_update(contact));
+    spec = FERRY_TRY(fetch_spec(contact));
+    return {};
+  }));
   std::vector<std::string_view> words = split(options.borrowed, ",");
   words.resize(3);
   const NodeId like = parse_number<NodeId>(words[0]).value_or(spec.node_count());

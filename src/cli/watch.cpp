@@ -109,7 +109,9 @@ Result<int> watch(const WatchArguments& options) {
   // Under Slurm the launcher's watch speaks to the user, so it never gives way to a later one.
   const bool is_slurm = spec->agents.launcher == protocol::Launcher::slurm;
   const bool takes_over = is_slurm && !options.stands_by;
-  WatchClaim claim(loop, *contact, takes_over, [&] { loop.stop(); });
+  const Duration probation =
+      options.stands_by && spec->rejoin_config.borrows ? timeouts::watch_probation : Duration();
+  WatchClaim claim(loop, *contact, takes_over, probation, [&] { loop.stop(); });
   const auto follow_claim = [&] {
     if (!is_slurm || !(takes_over || claim.is_granted())) return scheduler_watch.reset();
     if (!scheduler_watch) scheduler_watch.emplace(loop, *spec, contact->credentials, returns);

@@ -78,6 +78,7 @@ struct NodesDown {
 struct ClaimWatch {
   std::uint64_t watch = 0;
   bool takes_over = false;  // from any other
+  bool acts = false;        // already, so it takes over from one that does not
 };
 
 // To the root. Answered by Accepted or Declined.

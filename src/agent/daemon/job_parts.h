@@ -88,7 +88,7 @@ struct Job::Parts {
   bool others_stay = false;  // as the root said since: some agent is not quitting
   std::map<NodeId, Instant> next_trouble_line;
   Instant next_fallback_note;
-  std::uint64_t watch = 0;  // the last whose claim was granted
+  protocol::ClaimWatch watch;  // the last that was granted
   Instant watch_claimed_until;
   net::Mesh mesh;
   Context context;

@@ -89,9 +89,10 @@ bool Job::Parts::misses_ranks() const {
 }
 
 protocol::LaunchReply Job::Parts::grant(protocol::ClaimWatch claim) {
-  if (!claim.takes_over && claim.watch != watch && Clock::now() < watch_claimed_until)
+  const bool prevails = claim.takes_over || (claim.acts && !watch.acts);
+  if (!prevails && claim.watch != watch.watch && Clock::now() < watch_claimed_until)
     return protocol::WatchClaimed{false};
-  watch = claim.watch;
+  watch = claim;
   watch_claimed_until = Clock::now() + timeouts::watch_claim;
   return protocol::WatchClaimed{true};
 }

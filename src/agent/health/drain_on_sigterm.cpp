@@ -55,6 +55,7 @@ void DrainOnSigterm::check() {
   if (tree_.hops_to_root() > 0 || (ranks_.reports().empty() && !moves_.holds_files())) return;
   // The ranks get Slurm's signal, which may be a mere warning. It kills them when their time is up.
   if (spec_.agents.launcher == protocol::Launcher::slurm) return;
+  if (spec_.rejoin_config.borrows) return;  // other machines may come for all its nodes
   const bool is_early = Clock::now() < signalled_at_ + tree_.timing().brief_timeout;
   const bool is_standing = spec_.agents.launcher == protocol::Launcher::none;
   tree_.request_cluster_view([&tree = tree_, is_early,

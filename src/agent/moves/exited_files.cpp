@@ -14,8 +14,10 @@ namespace {
 // The path of a file that has changed, and that a node with those disks does not see. Empty if
 // there is none.
 Result<std::string> find_only_copy(const image::local::Scope& scope, const StorePtr& store,
-                                   const image::local::Disks& other_disks) {
+                                   const image::local::Disks& other_disks,
+                                   bool is_first_node_gone) {
   const auto estimate = FERRY_TRY(image::local::Departure(scope, store).inspect(other_disks));
+  if (store && is_first_node_gone && !estimate.roots.empty()) return estimate.roots.front();
   if (estimate.changed_files > 0) return estimate.changed_example;
   if (!store) return estimate.root_with_removal;
   for (const image::local::StoredRoot& root : store->roots()) {
@@ -42,21 +44,26 @@ bool ExitedFiles::sync(const AcceptedLosses& accepted) {
   hung_rank_ = move_context_.ranks.rank_with_hung_cleanup();
   if (ranks.empty()) return true;
   std::map<StorePtr, image::local::Scope> left;
+  std::set<StorePtr> homeless;  // their first machines have been given back
   for (const auto& [store, rank] :
        move_context_.stores.left_by_exited(move_context_.ranks.reports())) {
     if (other_disks_ && !accepted.has(Loss::exited_files))
       left[store] = move_context_.local_scope(rank, accepted);
+    const protocol::JobSpec& spec = move_context_.context.spec;
+    if (spec.rejoin_config.borrows && spec.nodes[spec.first_nodes[rank]].generation() > 0)
+      homeless.insert(store);
   }
   step_ = Step::syncing;
   worker_.run(
-      [ranks, left, disks = other_disks_]() -> Result<Synced> {
+      [ranks, left, homeless, disks = other_disks_]() -> Result<Synced> {
         Synced synced;
         for (const auto& [notes, directory] : ranks) {
           const Result<> done = image::sync_exited_files(*notes, directory, synced.local);
           if (!done) return Synced{std::move(synced.local), done.error().message};
         }
         for (const auto& [store, scope] : left) {
-          const std::string path = FERRY_TRY(find_only_copy(scope, store, *disks));
+          const std::string path =
+              FERRY_TRY(find_only_copy(scope, store, *disks, homeless.contains(store)));
           if (!path.empty()) synced.only_copy = path;
           if (path.empty() && store) synced.unchanged.push_back(store);
         }

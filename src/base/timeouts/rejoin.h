@@ -28,6 +28,9 @@ constexpr Duration watch_poll_interval = 5s;
 constexpr Duration watch_view = 15s;
 // How long one watch keeps others away after it has last called. It spans a call that times out.
 constexpr Duration watch_claim = 20s;
+// How long a later watch of a job that borrows must have had the claim before it acts. It spans two
+// calls of an earlier one.
+constexpr Duration watch_probation = 9s;
 // How long to go on when no node answers. It may be this host that is cut off.
 constexpr Duration watch_unreachable = 1h;
 // How long before its time limit a second allocation is drained.
@@ -43,6 +46,8 @@ constexpr Duration borrow_view_interval = 1s;
 // The bounds of the delay between two questions for a machine. It grows with the wait.
 constexpr Duration borrow_retry_min = 500ms;
 constexpr Duration borrow_retry_max = 30s;
+// How long a borrowed machine waits for the job to answer. It is less than offer_wait.
+constexpr Duration join_patience = 30s;
 // How long a node stays drained before it is given back. Its drain's command ends meanwhile.
 constexpr Duration give_back_delay = 1s;
 // The first delay after a failure to give a node back, as while another step runs there. It doubles

@@ -10,19 +10,29 @@ namespace ferry::cli {
 namespace {
 
 // Only a drained node loses its place.
-bool was_given_back(const Contact& contact, NodeId node) {
-  const Result<protocol::JobSpec> spec = fetch_spec(contact);
-  return spec && spec->rejoin_config.borrows &&
-         spec->nodes[node].generation() > contact.nodes[node].generation();
+bool has_left_job(const Contact& listed, std::span<const protocol::NodeSpec> now, NodeId node) {
+  return now[node].generation() > listed.nodes[node].generation();
+}
+
+Contact as_on_file(Contact contact) {
+  contact.learn_from_file();
+  return contact;
 }
 
 // `missed` has the nodes that have gone since they were drained. They may be booting, unless the
 // agent has only exited.
 void judge_by_reports(const Contact& contact, const move::HoldOrder& hold,
-                      std::span<const NodeId> nodes, Completions& missed, Instant limit,
+                      std::vector<NodeId> nodes, Completions& missed, Instant limit,
                       Completions& completions) {
-  const Result<move::ClusterView> view = fetch_cluster_view(contact, limit);
-  if (!view && (view.error().message == move::job_is_ending || is_over(contact, limit))) return;
+  const Contact later = as_on_file(contact);
+  std::erase_if(nodes, std::bind_front(has_left_job, contact, later.nodes));
+  if (nodes.empty()) return;
+  const Result<move::ClusterView> view = fetch_cluster_view(later, limit);
+  if (!view && (view.error().message == move::job_is_ending || is_over(later, limit))) return;
+  if (std::ranges::any_of(later.nodes, &protocol::NodeSpec::is_vacant)) {
+    if (const Result<protocol::JobSpec> spec = fetch_spec(later, limit))
+      std::erase_if(nodes, std::bind_front(has_left_job, contact, spec->nodes));
+  }
   std::vector<NodeId> absent;
   for (const NodeId node : nodes) {
     std::string& failure = completions.at(node)->failure;
@@ -30,7 +40,7 @@ void judge_by_reports(const Contact& contact, const move::HoldOrder& hold,
       failure =
           "it was drained, but the job does not confirm that it still is: " + view.error().message;
     } else if (view->nodes[node].report.cordon != protocol::Cordon::drained) {
-      if (!was_given_back(contact, node)) failure = move::was_reopened;
+      failure = move::was_reopened;
     } else if (const auto call = missed.find(node); call != missed.end()) {
       if (view->nodes[node].report.quitting && net::is_refusal(call->second.error())) continue;
       absent.push_back(node);
@@ -55,6 +65,7 @@ std::map<NodeId, std::string> give_verdicts(const Contact& contact, const move::
     if (completion && completion->failure.empty() && std::ranges::count(silent, node) == 0)
       drained.push_back(node);
   }
+  std::erase_if(drained, std::bind_front(has_left_job, contact, as_on_file(contact).nodes));
   std::map<NodeId, std::string> duties;
   Completions missed;
   for (const auto& [node, verdict] : dispatch(contact, to_each(drained, order), soon())) {

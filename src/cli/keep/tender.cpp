@@ -10,7 +10,6 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/rejoin/old_files.h"
 #include "cli/rejoin/role_files.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
@@ -161,8 +160,7 @@ void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& 
 }
 
 std::vector<std::string> Tender::excluded_machines(const Roster& roster) const {
-  std::set<std::string> names = machines_of(roster);
-  names.merge(barred_machines(first_));
+  std::set<std::string> names = machines_to_exclude(first_, roster);
   names.insert(terms_.excluded.begin(), terms_.excluded.end());
   return {names.begin(), names.end()};
 }

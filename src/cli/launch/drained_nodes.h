@@ -24,6 +24,11 @@ class DrainedNodes {
   std::map<Rank, std::pair<Epoch, NodeId>> moved_;  // where each rank has last arrived
 };
 
+// At a job's end, and before a launch: the same script must not run the same line on a host that
+// has gone to --release-command.
+void note_released_hosts(const protocol::JobSpec& spec);
+Result<> check_released_hosts(const protocol::JobSpec& spec);
+
 // After files have got their names on other nodes.
 void note_heirs_of_drained(const protocol::AgentOptions& agents,
                            const protocol::home::Verdict& verdict);

@@ -6,6 +6,8 @@
 
 #include "base/hostlist.h"
 #include "base/text.h"
+#include "cli/launch/owed_stores.h"
+#include "scheduler/allocation.h"
 #include "scheduler/node_variables.h"
 
 namespace ferry::cli {
@@ -77,6 +79,24 @@ class PlaceCheck {
     return {};
   }
 
+  // Likewise for a node whose files are in the copy of a job that still runs.
+  Result<> check_running_jobs() const {
+    const std::vector<OwedStore> owed = FERRY_TRY(read_owed_stores(scheduler::own_allocation()));
+    for (const Vacancy& vacancy : nodes_.vacancies) {
+      const auto store = std::ranges::find(owed, vacancy.node, &OwedStore::first_node);
+      const auto has_had_it = [&](const NodeOfEachRank& line) {
+        return std::ranges::count(line, vacancy.node) > 0;
+      };
+      if (!vacancy.is_wanted || store == owed.end() || std::ranges::none_of(earlier_, has_had_it))
+        continue;
+      return fail(
+          "job {} has taken the local files of {} along, and only its own ranks see them until it "
+          "ends; start this job after that",
+          store->run_name, vacancy.node);
+    }
+    return {};
+  }
+
   // `as_written` is the mapping of the list without the gone nodes, if it has one.
   Result<> check_guess(const NodeOfEachRank& as_written) const {
     if (earlier_.empty() ? nodes_.keeps_order || as_written == now_ : has_earlier_places(true))
@@ -140,6 +160,7 @@ Result<> check_places(const RunOptions& options, const Nodes& nodes, const Mappi
   const PlaceCheck check(nodes, mapping);
   FERRY_TRY(check.check_heirs());
   FERRY_TRY(check.check_vacancies());
+  FERRY_TRY(check.check_running_jobs());
   if (!nodes.as_written || !options.rank_file.empty()) return {};
   Nodes written = *nodes.as_written;
   written.spares = std::min(nodes.spares, written.hosts.size() - 1);

@@ -17,7 +17,6 @@
 #include "base/codec.h"
 #include "base/installation.h"
 #include "base/log.h"
-#include "base/random.h"
 #include "base/text.h"
 #include "cli/launch/allocation_notes.h"
 #include "image/local/older_files.h"
@@ -35,7 +34,8 @@ constexpr const char* old_files_note = "old-files";
 constexpr const char* same_everywhere_note = "same-everywhere";  // a path on each line
 
 struct OldFiles {
-  std::map<std::string, std::vector<std::string>> stays;  // that are not yet cleared, by machine
+  std::map<std::string, std::vector<std::string>> stays;    // that are not yet cleared, by machine
+  std::map<std::string, std::vector<std::string>> cleared;  // likewise, the others
   std::set<std::string> barred;
   std::map<std::pair<std::string, std::string>, std::string> left;  // by machine and role
 };
@@ -47,6 +47,8 @@ struct OldFilesOrder {
   JobId job = 0;  // that brings that role's files
   std::vector<std::string> same_everywhere;
   image::local::Disks callers_disks;
+  std::uint64_t aside = 0;             // names the directory for the files of `stays`
+  std::vector<std::uint64_t> earlier;  // those of the script's earlier stays, which it replaces
 };
 
 OldFiles read_old_files(const std::string& first) {
@@ -55,7 +57,11 @@ OldFiles read_old_files(const std::string& first) {
   for (const std::string_view line : split(note, "\n")) {
     const std::vector<std::string_view> words = split(line, " ");
     if (words.size() == 1) record.barred.emplace(words[0]);
-    if (words.size() == 2) record.stays[std::string(words[1])].clear();
+    if (words.size() == 2) {
+      const std::string machine(words[1]);
+      std::ranges::move(std::exchange(record.stays[machine], {}),
+                        std::back_inserter(record.cleared[machine]));
+    }
     if (words.size() == 3) record.stays[std::string(words[1])].emplace_back(words[2]);
     if (words.size() == 4) record.left[{std::string(words[1]), std::string(words[2])}] = words[3];
   }
@@ -117,7 +123,9 @@ Result<> set_aside_in(const image::local::WalkRules& rules, const OldFilesOrder&
     if (status && status->times.born != 0s) status->times.changed = status->times.born;
     if (is_old(status)) local::remove_seal(root, seal);
   }
-  const std::string aside = local::aside_directory(root, random_number());
+  for (const std::uint64_t id : order.earlier)
+    FERRY_TRY(local::remove_tree(top.get(), image::last_name_of(local::aside_directory(root, id))));
+  const std::string aside = local::aside_directory(root, order.aside);
   const local::Tree tree = FERRY_TRY(local::walk(top.get(), rules));
   local::OlderFiles older{time_in(order.left)};
   std::size_t count = 0;
@@ -193,6 +201,14 @@ bool clear_old_files(const std::string& first, const scheduler::Member& member,
   OldFilesOrder order{record.stays[member.node], job ? record.left[{member.node, member.role}] : "",
                       job.value_or(0)};
   if (order.stays.empty() && order.left.empty()) return true;
+  const auto id_of = [&](const std::string& stay) {
+    return std::hash<std::string>()(first + stay);
+  };
+  if (!order.stays.empty()) {
+    order.aside = id_of(order.stays.back());
+    std::ranges::transform(record.cleared[member.node], std::back_inserter(order.earlier), id_of);
+    std::erase(order.earlier, order.aside);
+  }
   const std::string declared = read_allocation_note(first, same_everywhere_note);
   for (const std::string_view path : split(declared, "\n"))
     order.same_everywhere.emplace_back(path);

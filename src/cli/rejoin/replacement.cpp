@@ -1,8 +1,10 @@
 #include "cli/rejoin/replacement.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "agent/home/launch_note.h"
+#include "base/timeouts/rejoin.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/ssh_alias.h"
@@ -69,18 +71,40 @@ Result<> ask_root(const Contact& contact, const protocol::ledger::Replacement& r
   return fail("cannot replace {}: {}", contact.nodes[replacement.node].name, declined->reason);
 }
 
+// An order whose answer was lost may have been carried out.
+Result<> enter_borrowed(const Contact& contact, const protocol::ledger::Replacement& replacement) {
+  return despite_silence(contact, [&]() -> Result<> {
+    const Result<> entered = ask_root(contact, replacement);
+    if (entered) return {};
+    const NodeSpec now = FERRY_TRY(fetch_spec(contact)).nodes.at(replacement.node);
+    const bool has_place = now.generation() == replacement.machine.generation() &&
+                           now.name == replacement.machine.name;
+    return has_place ? Result<>() : entered;
+  });
+}
+
 }  // namespace
 
-Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, const Host& host,
+Result<> despite_silence(const Contact& contact, const std::function<Result<>()>& ask_job) {
+  const Instant limit = Clock::now() + timeouts::join_patience;
+  for (;; std::this_thread::sleep_for(timeouts::borrow_view_interval)) {
+    Result<> outcome = ask_job();
+    if (outcome || Clock::now() > limit || is_over(contact, limit)) return outcome;
+  }
+}
+
+Result<protocol::JobSpec> plan_replacement(const Contact& contact, protocol::JobSpec spec,
+                                           NodeId node, const Host& host,
                                            const std::optional<Borrowed>& borrowed) {
-  protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
   if (spec.native) return fail("the job was started with --native, so its ranks cannot move");
-  const protocol::tree::Overview overview = FERRY_TRY(inquire(contact));
-  NodeSpec machine = spec.nodes[node];
-  if (const auto objection = find_objection(node, host.name, spec.nodes, overview))
-    return borrowed ? fail("{}", *objection)
-                    : fail("cannot replace {}: {}", machine.name, *objection);
-  if (borrowed) machine = spec.nodes.at(borrowed->like);
+  NodeSpec machine = spec.nodes.at(borrowed ? borrowed->like : node);
+  if (borrowed && std::ranges::count(spec.nodes, host.name, &NodeSpec::name) > 0)
+    return fail("{} is a node of the job already", host.name);
+  if (!borrowed) {
+    const protocol::tree::Overview overview = FERRY_TRY(inquire(contact));
+    if (const auto objection = find_objection(node, host.name, spec.nodes, overview))
+      return fail("cannot replace {}: {}", machine.name, *objection);
+  }
   machine.former = spec.nodes[node].former;
   machine.former.push_back({spec.nodes[node].name});
   machine.name = host.name;
@@ -112,7 +136,8 @@ Result<> enter_machine(Contact& contact, NodeId node, NodeSpec machine,
                        const protocol::Address& address) {
   machine.address = address;
   machine.former.back().until = unix_time();
-  if (Result<> entered = ask_root(contact, {node, machine}); !entered) {
+  const auto enter = contact.nodes[node].is_vacant() ? enter_borrowed : ask_root;
+  if (Result<> entered = enter(contact, {node, machine}); !entered) {
     std::ignore = ask_agent(address, contact.credentials, protocol::Dismiss{});
     return entered;
   }

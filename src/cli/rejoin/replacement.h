@@ -14,7 +14,8 @@ struct Borrowed {
 
 // The job's spec as it will be, or why the machine cannot have the place. A host without a port
 // gets one when its agent starts.
-Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, const Host& host,
+Result<protocol::JobSpec> plan_replacement(const Contact& contact, protocol::JobSpec spec,
+                                           NodeId node, const Host& host,
                                            const std::optional<Borrowed>& borrowed = {});
 
 // Takes a node that is drained or is a lost spare out of the job. Its place keeps its role.
@@ -28,5 +29,9 @@ Result<> enter_machine(Contact& contact, NodeId node, protocol::NodeSpec machine
 // The node that `host` is, if it has taken the place of `old` already.
 std::optional<NodeId> find_earlier_success(const Contact& contact, const std::string& old,
                                            const Host& host);
+
+// Repeats a question to the job while that runs, so that a borrowed machine is not released for
+// another node's silence, or for a change of the root.
+Result<> despite_silence(const Contact& contact, const std::function<Result<>()>& ask_job);
 
 }  // namespace ferry::cli

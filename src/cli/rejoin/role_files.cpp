@@ -1,6 +1,5 @@
 #include "cli/rejoin/role_files.h"
 
-#include "agent/home/returns_directory.h"
 #include "cli/launch/allocation_notes.h"
 #include "cli/reach.h"
 #include "cli/rejoin/role_locks.h"
@@ -31,21 +30,13 @@ protocol::borrow::Holder holder_on(const protocol::JobSpec& spec, const protocol
 }
 
 // The record must not have changed while the queue was read, or it might name a later allocation.
-// A run's own record cannot be told from another script's while it is unreadable, and the launch
-// names it.
 Result<ScriptFiles> ScriptFiles::read(const std::string& first) {
   const std::string before = FERRY_TRY(read_allocation_record(first, roles_note));
   ScriptFiles read;
   read.first_ = first;
   read.record_ = RoleRecord(before);
   read.roster_ = FERRY_TRY(scheduler::read_roster(first));
-  for (const Result<agent::home::Record>& run : agent::home::read_records({})) {
-    if (!run || run->agents.allocation != first) continue;
-    for (const auto& store : FERRY_TRY(agent::home::read_stores(run->job)).owed()) {
-      if (store.was_used && store.stage != protocol::home::StoreStage::settled)
-        read.owed_.push_back({run->job, run->name, store.first_node});
-    }
-  }
+  read.owed_ = FERRY_TRY(read_owed_stores(first));
   if (FERRY_TRY(read_allocation_record(first, roles_note)) != before)
     return ScriptFiles::read(first);
   return read;

@@ -2,6 +2,7 @@
 // logs of stores. All these calls block.
 #pragma once
 
+#include "cli/launch/owed_stores.h"
 #include "protocol/borrow/role_record.h"
 #include "scheduler/members.h"
 
@@ -32,12 +33,6 @@ class ScriptFiles {
   const scheduler::Roster& roster() const { return roster_; }
 
  private:
-  struct OwedStore {
-    JobId run = 0;
-    std::string run_name;
-    std::string first_node;
-  };
-
   std::string first_;
   RoleRecord record_;
   scheduler::Roster roster_;

@@ -284,4 +284,11 @@ std::set<std::string> machines_of(const Roster& roster) {
   return names;
 }
 
+std::set<std::string> machines_to_exclude(const std::string& first, const Roster& roster) {
+  std::set<std::string> names = read_role_record(first).value_or(RoleRecord()).unfit_machines();
+  names.merge(machines_of(roster));
+  names.merge(barred_machines(first));
+  return names;
+}
+
 }  // namespace ferry::cli

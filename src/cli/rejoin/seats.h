@@ -43,5 +43,8 @@ class TakenSeats {
 };
 
 std::set<std::string> machines_of(const scheduler::Roster& roster);
+// Those, and the machines that the script must not get.
+std::set<std::string> machines_to_exclude(const std::string& first,
+                                          const scheduler::Roster& roster);
 
 }  // namespace ferry::cli

@@ -79,7 +79,7 @@ void Borrowing::perform(const borrow::Join& join) {
 // The agent goes first, since it could be undrained at any time.
 void Borrowing::perform(const borrow::GiveBack& give_back) {
   const NodeId node = give_back.node;
-  if (!lender_->may_dismiss(node)) return end_give_back(node);
+  if (spec_.nodes[node].is_vacant() || !lender_->may_dismiss(node)) return end_give_back(node);
   dismissals_[node] = agent::request(
       loop_, spec_.nodes[node].address, contact_.credentials, protocol::Dismiss{},
       timeouts::agent_dismissal, [this, node](const Result<agent::Response>& answer) {
@@ -127,9 +127,14 @@ void Borrowing::end_give_back(NodeId node) {
 }
 
 void Borrowing::perform(const borrow::Retire& retire) {
+  if (retire.is_unfit) {
+    say("{} cannot take the ranks for which it was borrowed, so another is asked for",
+        spec_.nodes[retire.node].name);
+    lender_->note_unfit(spec_.nodes[retire.node].name);
+  }
   programs_.run(
       {own_executable(), "drain", "--job", agent::format_job_id(spec_.id), "--stay-on", "--reason",
-       "it was borrowed for a drain that is called off", spec_.nodes[retire.node].name},
+       "it was borrowed for a drain that does not use it", spec_.nodes[retire.node].name},
       [](const auto&) {});
 }
 

@@ -52,6 +52,12 @@ class SlurmLender : public Lender {
     if (!noted) say("{}", noted.error().message);
   }
 
+  void note_unfit(const std::string& machine) override {
+    if (const auto noted = add_to_role_record(spec_.agents.allocation, RoleRecord::unfit(machine));
+        !noted)
+      say("{}", noted.error().message);
+  }
+
   void release(const Loan& loan, bool has_joined, const std::string& role) override {
     const std::string& first = spec_.agents.allocation;
     read_at_ = {};
@@ -153,8 +159,7 @@ class SlurmLender : public Lender {
   }
 
   std::vector<std::string> taken_machines(const Roster& now) const {
-    std::set<std::string> names = machines_of(now);
-    names.merge(barred_machines(spec_.agents.allocation));
+    std::set<std::string> names = machines_to_exclude(spec_.agents.allocation, now);
     names.insert(spec_.rejoin_config.excluded.begin(), spec_.rejoin_config.excluded.end());
     for (const protocol::NodeSpec& node : spec_.nodes) {
       if (!node.is_vacant()) names.insert(node.name);

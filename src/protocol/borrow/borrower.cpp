@@ -5,13 +5,14 @@
 // - The request is repeated at growing intervals, and withdrawn when the need has passed. The user
 //   hears of the first refusal only.
 // - A machine is given back only after it has been out of use for a while. One that was borrowed
-//   for a drain that is called off is drained first.
+//   for a drain that is called off, or that goes on waiting beside it, is drained first.
 // - The hosts of the batch script and of the launcher are never given back.
 #include "protocol/borrow/borrower.h"
 
 #include <fmt/format.h>
 
 #include "base/timeouts/rejoin.h"
+#include "protocol/borrow/roles.h"
 
 namespace ferry::protocol::borrow {
 namespace {
@@ -61,9 +62,23 @@ std::optional<NodeId> Borrower::find_need(std::span<const NodeId> nodes, Views v
     return is_in_use(views[n]) ||
            (known_ranks < spec_.rank_count() && !views[n].in_touch && !spec_.nodes[n].is_vacant());
   });
-  if ((crowded || fills_roles_) && is_empty && first_nodes_.contains(nodes.front()))
+  if (is_empty && first_nodes_.contains(nodes.front()) &&
+      (crowded || fills_roles_ || has_taken_others_machine(nodes.front(), views)))
     return nodes.front();
   return std::nullopt;
+}
+
+// As before a deadline, or with --to. The files of two roles would meet there at the job's end.
+bool Borrower::has_taken_others_machine(NodeId first, Views views) const {
+  const auto began_there = [&](const RankSpan& span) {
+    return spec_.first_nodes.at(span.first) == first;
+  };
+  for (NodeId node = 0; node < views.size(); ++node) {
+    if (std::ranges::any_of(views[node].report.ranks, began_there) &&
+        stands_for_first_node(spec_, node))
+      return true;
+  }
+  return false;
 }
 
 void Borrower::follow_wish(const std::string& role, std::optional<NodeId> need, Instant now) {
@@ -75,7 +90,8 @@ void Borrower::follow_wish(const std::string& role, std::optional<NodeId> need, 
   }
   const NodeSpec& node = spec_.nodes[*need];
   const std::string& name = node.is_vacant() ? node.former.back().name : node.name;
-  Wish& wish = wishes_.try_emplace(role, Wish{*need, name, now, now}).first->second;
+  Wish& wish = wishes_[role];
+  if (wish.name != name) wish = {*need, name, now, now};
   wish.place.reset();
   wish.place = choose_place(role);
   if (!wish.place) return;  // a node that has left has yet to be given back
@@ -131,11 +147,13 @@ void Borrower::review(NodeId node, std::span<const NodeId> role, Views views, bo
   const bool has_left = view.report.cordon == Cordon::drained &&
                         (crowded || !keeps_drained_ || !machine.allocation.empty());
   const bool is_spent = !is_in_use(view) && (has_left || has_other(is_in_use));
+  const bool is_passed_over = has_other(
+      [](const NodeView& other) { return other.in_touch && other.report.awaits_machine; });
   const bool is_needless = takes_ranks(view) && view.report.ranks.empty() &&
                            view.report.moves.empty() && machine.generation() > 0 &&
-                           has_other([](const NodeView& other) {
-                             return takes_ranks(other) && other.report.running() > 0;
-                           });
+                           (is_passed_over || has_other([](const NodeView& other) {
+                              return takes_ranks(other) && other.report.running() > 0;
+                            }));
   if (machine.is_vacant() || machine.runs_batch_script || machine.runs_launcher || is_joining ||
       !(is_spent || is_needless))
     return void(idle_.erase(node));
@@ -145,7 +163,7 @@ void Borrower::review(NodeId node, std::span<const NodeId> role, Views views, bo
   if (idle.machine != fresh.machine || idle.is_open != fresh.is_open) idle = fresh;
   if (now < idle.due) return;
   idle.due = is_needless ? fresh.due : never;
-  actions_.push_back(is_needless ? Action(Retire{node}) : Action(GiveBack{node}));
+  actions_.push_back(is_needless ? Action(Retire{node, is_passed_over}) : Action(GiveBack{node}));
 }
 
 void Borrower::on_give_back_ended(NodeId node, Instant now) {

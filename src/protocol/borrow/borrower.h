@@ -35,6 +35,7 @@ struct GiveBack {  // on_give_back_ended()
 };
 struct Retire {  // drains a borrowed machine that nobody needs, which is then given back
   NodeId node = 0;
+  bool is_unfit = false;  // it cannot take its role's ranks
 };
 struct Tell {
   std::string line;
@@ -78,6 +79,7 @@ class Borrower {
   using Roles = std::map<std::string, std::vector<NodeId>>;  // with their vacant places
 
   std::optional<NodeId> find_need(std::span<const NodeId> nodes, Views views, bool crowded) const;
+  bool has_taken_others_machine(NodeId first, Views views) const;
   void follow_wish(const std::string& role, std::optional<NodeId> need, Instant now);
   std::optional<NodeId> choose_place(const std::string& role) const;
   void review(NodeId node, std::span<const NodeId> role, Views views, bool crowded, Instant now);

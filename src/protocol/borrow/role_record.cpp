@@ -25,6 +25,8 @@ void RoleRecord::apply(std::string_view line) {
     runs_[parse_number<JobId>(words[1], 16).value_or(0)] = departures_.size();
   } else if (words[0] == "option") {
     options_.emplace(line.substr(words[0].size() + 1));
+  } else if (words[0] == "unfit") {
+    unfit_.emplace(words[1]);
   } else {
     apply_to_role(words);
   }
@@ -40,6 +42,7 @@ void RoleRecord::apply_to_role(std::span<const std::string_view> words) {
     files.state = State::lost;
     files.why_lost = fmt::to_string(fmt::join(words.subspan(2), " "));
   } else if (words.size() == 3 && (kind == "left" || kind == "empty")) {
+    unfit_.clear();
     departures_.push_back({role, std::string(words[2])});
     if (files.state != State::lost) files = {kind == "left" ? State::in_stores : State::none};
   } else if (words.size() == 4 && files.state != State::lost) {
@@ -81,6 +84,10 @@ std::string RoleRecord::run(JobId job) {
 
 std::string RoleRecord::option(const std::string& word) {
   return word.find('\n') == word.npos ? fmt::format("option {};\n", word) : "";
+}
+
+std::string RoleRecord::unfit(const std::string& machine) {
+  return fmt::format("unfit {};\n", machine);
 }
 
 std::string RoleRecord::named(const std::string& role, const Holder& holder) {

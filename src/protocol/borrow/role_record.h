@@ -5,6 +5,7 @@
 //   start                          the script begins again, as after a requeue
 //   run JOB                        that run begins
 //   option WORD                    a run has this option, which a move of the files needs too
+//   unfit MACHINE                  it has refused ranks; that counts until a machine is left
 //   named ROLE ALLOCATION MACHINE  the files have their names there
 //   changed ROLE                   that machine has files that no store has
 //   left ROLE MACHINE              it is given up, and the files are only in stores
@@ -47,11 +48,13 @@ class RoleRecord {
   bool has_left(const std::string& role, const std::string& machine, JobId run) const;
   std::string last_role_of(const std::string& machine) const;  // empty if it has left none
   const std::set<std::string>& options() const { return options_; }
+  const std::set<std::string>& unfit_machines() const { return unfit_; }
 
   // The lines of the log.
   static std::string start();
   static std::string run(JobId job);
   static std::string option(const std::string& word);
+  static std::string unfit(const std::string& machine);
   static std::string named(const std::string& role, const Holder& holder);
   static std::string changed(const std::string& role);
   static std::string left(const std::string& role, const std::string& machine, bool had_files);
@@ -71,6 +74,7 @@ class RoleRecord {
   std::vector<Departure> departures_;
   std::map<JobId, std::size_t> runs_;  // how many departures there were before each
   std::set<std::string> options_;
+  std::set<std::string> unfit_;
 };
 
 // Of the stores that have left a role's machines, and have not been delivered.

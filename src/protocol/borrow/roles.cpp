@@ -26,6 +26,13 @@ std::optional<NodeId> home_of(const JobSpec& spec, const std::string& role,
   return longest;
 }
 
+bool stands_for_first_node(const JobSpec& spec, NodeId place) {
+  const NodeSpec& machine = spec.nodes[place];
+  return machine.generation() > 0 && !machine.is_vacant() &&
+         std::ranges::any_of(spec.first_nodes,
+                             [&](NodeId first) { return spec.nodes[first].role == machine.role; });
+}
+
 const std::string& first_machine_of(const NodeSpec& place) {
   return place.former.empty() ? place.name : place.former.front().name;
 }

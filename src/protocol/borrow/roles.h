@@ -14,6 +14,9 @@ void add_vacant_places(JobSpec& spec);
 std::optional<NodeId> home_of(const JobSpec& spec, const std::string& role,
                               std::optional<NodeId> leaving = {});
 
+// Whether the place has a later machine of a role in which ranks began.
+bool stands_for_first_node(const JobSpec& spec, NodeId place);
+
 const std::string& first_machine_of(const NodeSpec& place);
 NodeSpec vacated(NodeSpec place, Duration now);  // a Unix time
 

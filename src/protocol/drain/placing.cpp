@@ -18,6 +18,8 @@ using placement::Lack;
 // A report can be one heartbeat old, so the root may not know of a node that has just started.
 constexpr std::uint32_t answers_without_room_max = 10;
 
+constexpr std::size_t useless_machines_max = 4;
+
 constexpr std::string_view peak_memory_name = "peak-memory";
 
 std::string name_ranks(const std::vector<Rank>& ranks) {
@@ -61,13 +63,22 @@ bool DrainTask::must_crowd(const NodeState& node, Instant now) const {
   return now >= power_off_.latest_freeze(2 * copy, {}) - timeouts::crowding_margin;
 }
 
-// If the machine that has come is of no use, the next would be none either.
-bool DrainTask::waits_for_machine(Rank rank, Lack lack, const NodeState& node) const {
+// `ferry watch` replaces a borrowed machine beside which a drain goes on waiting. That is of no use
+// if the fault is at the source, or if several have been tried. Near a deadline, the one that is
+// there is tried again.
+bool DrainTask::waits_for_machine(Rank rank, Lack lack, const NodeState& node, Instant now) {
   if (!may_borrow(node) || lack == Lack::scattered) return false;
-  const bool was_turned_down = lack == Lack::memory || !attempts_.at(rank).last_reason.empty();
-  return !was_turned_down || std::ranges::none_of(spec_.others_after(self_), [this](NodeId other) {
-    return spec_.share_a_role(self_, other);
-  });
+  const Attempts& attempts = attempts_.at(rank);
+  if (lack != Lack::memory && attempts.excluded.empty()) return true;
+  bool has_machine = false;
+  for (const NodeId other : spec_.others_after(self_)) {
+    if (!spec_.share_a_role(self_, other)) continue;
+    has_machine = true;
+    useless_machines_.emplace(other, spec_.nodes[other].generation());
+  }
+  return !has_machine ||
+         (useless_machines_.size() < useless_machines_max && !must_crowd(node, now) &&
+          attempts.last_policy != move::RetryPolicy::mend_at_source);
 }
 
 placement::Request DrainTask::make_request(const NodeState& node, Instant now) {
@@ -82,7 +93,10 @@ placement::Request DrainTask::make_request(const NodeState& node, Instant now) {
   std::map<NodeId, placement::LeavingGroup> by_home;
   std::set<NodeId> avoided = avoided_;
   for (const Rank rank : startable(node, now)) {
-    const Attempts& attempts = attempts_[rank];
+    Attempts& attempts = attempts_[rank];
+    for (const auto& [place, machine] : attempts.machines) {
+      if (spec_.nodes[place].generation() != machine) attempts.excluded.erase(place);
+    }
     std::vector<NodeId> excluded(attempts.excluded.begin(), attempts.excluded.end());
     for (const auto& [taken, until] : attempts.lost_races) {
       if (now < until) excluded.push_back(taken);
@@ -173,6 +187,7 @@ transfer::Member DrainTask::begin_attempt(const placement::PlacedRank& placed,
   FERRY_CHECK(std::ranges::count(moving_, rank) == 0);
   Attempts& attempts = attempts_.at(rank);
   attempts.destination = placed.destination;
+  attempts.machines[placed.destination] = spec_.nodes.at(placed.destination).generation();
   attempts.is_inseparable = placed.is_inseparable;
   attempts.answers_without_room = 0;
   attempts.holds_freeze = attempts.bars_order = attempts.is_called_off = false;
@@ -247,7 +262,7 @@ void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& reques
     return attempts.forget_destinations();
   }
   if (must_follow()) parting_->failures = std::max(parting_->failures, ++attempts.failures_apart);
-  if (waits_for_machine(rank, lack, node)) {
+  if (waits_for_machine(rank, lack, node, now)) {
     awaits_machine_ = true;
     attempts.answers_without_room = 1;
     return;

@@ -215,7 +215,8 @@ class DrainTask {
   // What has been tried for one rank. Each counter has a limit.
   struct Attempts {
     std::set<NodeId> excluded;  // nodes that failed as its destination; never chosen again
-    std::map<NodeId, Instant> lost_races;  // nodes that were full or closed; not chosen until then
+    std::map<NodeId, Generation> machines;  // that it has been sent to, the last at each place
+    std::map<NodeId, Instant> lost_races;   // nodes that were full or closed; not chosen until then
     std::uint32_t count = 0;     // failed attempts, but for those that waited or lacked room
     std::uint32_t stalls = 0;    // those of them that have stalled the job
     std::uint32_t backoffs = 0;  // each backoff is twice as long as the one before
@@ -297,7 +298,7 @@ class DrainTask {
                  const NodeState& node, Instant now);
   bool may_borrow(const NodeState& node) const;
   bool must_crowd(const NodeState& node, Instant now) const;
-  bool waits_for_machine(Rank rank, placement::Lack lack, const NodeState& node) const;
+  bool waits_for_machine(Rank rank, placement::Lack lack, const NodeState& node, Instant now);
   bool leaves_some_behind(Rank rank, const placement::Request& request) const;
   std::vector<Rank> left_out_of_order(Rank rank, const NodeState& node) const;  // of its group
   std::string describe_lack(Rank rank, placement::Lack lack, const NodeState& node) const;
@@ -406,7 +407,8 @@ class DrainTask {
   PrecopyBudget precopy_budget_;
   std::optional<Rank> measuring_link_;  // not for the planner; it is in moving_
   bool awaits_machine_ = false;         // the root's last answer had no room, and one may come
-  bool has_new_pace_ = false;           // that precopy_budget_ has not seen
+  std::set<std::pair<NodeId, Generation>> useless_machines_;  // that were borrowed for this node
+  bool has_new_pace_ = false;                                 // that precopy_budget_ has not seen
   std::vector<Rank> planned_;           // the ranks of moving_ that planner_ was made for
   std::optional<FirstTransfer> first_;  // from its start until waves are ruled out or over
   std::optional<Waves> waves_;          // it alone steers the moves; implies first_ and parting_

@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include "protocol/borrow/roles.h"
+
 namespace ferry::protocol::placement {
 namespace {
 
@@ -95,17 +97,21 @@ class Chooser {
   Placement placement_;
 };
 
-// A machine that was borrowed for one node is kept for that node's ranks and files.
+// A machine that was borrowed for one node is kept for that node's ranks and files, even while no
+// drain waits for it. One that stands for a spare is kept only while one does.
 void Chooser::leave_out_machines_of_others() {
-  std::set<std::string_view> roles;
+  std::set<std::string_view> waiting;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     const auto& [report, in_touch] = nodes_[node];
-    if (in_touch && report.awaits_machine && node != request_.source)
-      roles.insert(spec_.nodes[node].role);
+    if (in_touch && report.awaits_machine) waiting.insert(spec_.nodes[node].role);
   }
+  std::set<std::string_view> own{spec_.nodes[request_.source].role};
+  for (const LeavingGroup& group : request_.groups)
+    own.insert(spec_.nodes[spec_.first_nodes[group.ranks.front().rank]].role);
   std::erase_if(rooms_, [&](const Room& room) {
-    return room.load == 0 && roles.contains(spec_.nodes[room.node].role) &&
-           !spec_.share_a_role(room.node, request_.source);
+    const NodeSpec& machine = spec_.nodes[room.node];
+    return room.load == 0 && !own.contains(machine.role) &&
+           (waiting.contains(machine.role) || borrow::stands_for_first_node(spec_, room.node));
   });
 }
 
@@ -248,12 +254,10 @@ Placement Chooser::finish() && {
 }
 
 bool is_sound(const JobSpec& spec, const Request& request, std::span<const NodeView> nodes) {
-  return request.source < nodes.size() && std::ranges::all_of(
-                                              request.groups,
-                                              [&](const LeavingGroup& group) {
-                                                return !group.ranks.empty() &&
-                                                       group.ranks.front().rank < spec.rank_count();
-                                              });
+  return request.source < nodes.size() &&
+         std::ranges::all_of(request.groups, [&](const LeavingGroup& group) {
+           return !group.ranks.empty() && group.ranks.front().rank < spec.rank_count();
+         });
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ std::optional<std::string> find_objection(NodeId node, const std::string& succes
   if (std::ranges::any_of(overview.ranks, is_there) ||
       ((report.has_news_of_files || !report.stores.empty()) && report.cordon != Cordon::drained))
     return "it was lost with ranks or their files, which only that machine can bring back";
-  if (!std::ranges::all_of(overview.ranks, &RankView::accounted))
+  if (!nodes[node].is_vacant() && !std::ranges::all_of(overview.ranks, &RankView::accounted))
     return "some ranks are out of touch, and may have moved there; repeat this when they are back";
   if (is_destination(node, overview.nodes))
     return "a move to it has not ended; repeat this when it has";
