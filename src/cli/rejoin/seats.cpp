@@ -49,6 +49,10 @@ void read_machines_as_roles(protocol::JobSpec& spec, const ScriptFiles& script) 
   }
 }
 
+Error cancel_for_loss(const std::string& first, const std::string& name, const ScriptFiles::Role& role) {
+  return cancel_script(first, {describe_obstacle(name, role) + ". A run without them could give a wrong result"});
+}
+
 // Empty if the launch can go on. A role whose files are lost ends the script.
 Result<std::string> find_awaited(const protocol::JobSpec& spec, const ScriptFiles& script) {
   const RoleLocks::Roles with_ranks = is_carrier() ? RoleLocks::Roles() : roles_with_ranks(spec);
@@ -59,8 +63,7 @@ Result<std::string> find_awaited(const protocol::JobSpec& spec, const ScriptFile
     const ScriptFiles::Role role = script.role(node.name);
     const bool needs_files = with_ranks.contains(node.name);
     if (needs_files && role.start == Start::never)
-      return tl::unexpected(
-          cancel_script(spec.agents.allocation, {describe_obstacle(node.name, role)}));
+      return tl::unexpected(cancel_for_loss(spec.agents.allocation, node.name, role));
     if (needs_files && role.start == Start::after_run) run = role.run;
     if (role.member == nullptr || role.member->node.empty() ||
         !clear_old_files(spec.agents.allocation, *role.member))
@@ -258,14 +261,14 @@ void HeldSeats::end_script_if_node_is_lost() const {
   if (!script || !script->roster().has_first || script->roster().is_ending) return;
   for (const std::string& name : with_ranks_) {
     const ScriptFiles::Role role = script->role(name);
-    if (role.start == Start::never) cancel_script(first_, {describe_obstacle(name, role)});
+    if (role.start == Start::never) cancel_for_loss(first_, name, role);
   }
 }
 
 // A status would not do, since most scripts go on after a failed run. Slurm too ends a job that
 // loses a node. The wait is for its signal, before which the script must not go on.
 Error cancel_script(const std::string& first, Error loss) {
-  say("{}. A run without them could give a wrong result, so the job is cancelled", loss.message);
+  say("{}, so the job is cancelled", loss.message);
   for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
     const Result<Roster> roster = scheduler::read_roster(first);
     if (roster && !roster->has_first) return loss;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "image/local/early_list.h"
+#include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/roots.h"
 
@@ -44,8 +45,7 @@ bool lacks_files(const WalkRules& rules, const DiskCopy& copy, std::uint64_t fou
 
 Result<> add_uncopied(const WalkRules& rules, const DiskCopy& copy,
                       const std::string& log_directory, std::vector<std::string>& found) {
-  const Fd top(open(rules.root.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-  if (!top) return errno == ENOTDIR ? Result<>() : fail_errno("cannot open {}", rules.root);
+  const Fd top = FERRY_TRY(open_guarded(rules.root, O_PATH | O_DIRECTORY));
   const Tree tree = FERRY_TRY(walk(top.get(), rules));
   const EarlyCopies early = FERRY_TRY(early_copies_in(rules.root));
   for (const Directory& directory : tree) {
