@@ -74,7 +74,7 @@ net::Signals Foreground::catch_signals(net::Loop& loop, const protocol::JobSpec&
                                        std::function<void(int)> handle) {
   std::vector numbers{SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGTSTP, SIGCONT};
   if (spec.rules.passes_quit_on) numbers.push_back(SIGQUIT);
-  struct sigaction inherited {};
+  struct sigaction inherited{};
   sigaction(SIGXCPU, nullptr, &inherited);
   if (inherited.sa_handler != SIG_IGN) numbers.push_back(SIGXCPU);
   return {loop, numbers, std::move(handle)};

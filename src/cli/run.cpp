@@ -243,7 +243,7 @@ Result<std::vector<std::string>> plan_interfaces(const RunArguments& options) {
 
 // A regular file is sent with the job. Any other input has to wait for a launcher.
 Result<std::optional<std::string>> input_of_detached_job() {
-  struct stat input {};
+  struct stat input{};
   if (fstat(STDIN_FILENO, &input) != 0 || !S_ISREG(input.st_mode)) return std::nullopt;
   if (input.st_size > detached_input_bytes_max) {
     return fail(

@@ -96,7 +96,7 @@ bool may_be_under_bare_mount_point(const std::string& directory) {
   return local::in_time([directory]() -> Result<bool> {
            std::string path = directory;
            while (path.starts_with('/') && local::is_absent(path)) path = local::directory_of(path);
-           struct statx nearest {};
+           struct statx nearest{};
            return image::is_on_local_disk(path, FERRY_TRY(local::describe_disks()).mounts) &&
                   statx(AT_FDCWD, path.c_str(), 0, STATX_MODE, &nearest) == 0 &&
                   (nearest.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&

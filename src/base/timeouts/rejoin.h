@@ -65,6 +65,9 @@ constexpr Duration needless_machine = 10s;
 
 // The interval at which Slurm is asked about all allocations of one script.
 constexpr Duration members_poll_interval = 2s;
+// The interval at which the script's own process asks for its nodes' states. Sites limit such
+// calls.
+constexpr Duration idle_states_interval = 10s;
 // How long before its time limit an allocation gets a successor, unless that is over half its life.
 constexpr Duration successor_lead = 30min;
 // The time limit of an allocation whose script has none. It is what Slurm itself then assumes.

@@ -49,13 +49,17 @@ void Tender::tend() {
   }
 }
 
-std::set<std::string> Tender::find_leaving(const Roster& roster) const {
+std::set<std::string> Tender::find_leaving(const Roster& roster) {
   const std::set<std::string> machines = machines_of(roster);
-  auto states = scheduler::ask(scheduler::states_of(std::vector(machines.begin(), machines.end())))
-                    .value_or(scheduler::ByNode<scheduler::NodeState>());
+  if (machines != asked_about_ || Clock::now() >= next_states_) {
+    states_ = scheduler::ask(scheduler::states_of(std::vector(machines.begin(), machines.end())))
+                  .value_or(scheduler::ByNode<scheduler::NodeState>());
+    asked_about_ = machines;
+    next_states_ = Clock::now() + timeouts::idle_states_interval;
+  }
   std::set<std::string> leaving;
   for (const Member& member : roster.members) {
-    const scheduler::NodeState& state = states[member.node];
+    const scheduler::NodeState& state = states_[member.node];
     if (state.is_draining || state.is_failing || state.awaits_reboot ||
         roster.is_running_out(member, Clock::now()))
       leaving.insert(member.allocation);

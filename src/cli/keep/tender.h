@@ -5,6 +5,7 @@
 #include "cli/keep/roles_plan.h"
 #include "cli/rejoin/role_files.h"
 #include "cli/rejoin/seats.h"
+#include "scheduler/cluster.h"
 #include "scheduler/submission.h"
 
 namespace ferry::cli {
@@ -43,7 +44,7 @@ class Tender {
   Tender() = default;
   Result<> give_up_nodes();
   void await_nodes();
-  std::set<std::string> find_leaving(const scheduler::Roster& roster) const;
+  std::set<std::string> find_leaving(const scheduler::Roster& roster);
   void serve(const scheduler::Roster& roster);
   void follow_holder(const std::string& name, Role& role, const RolePlan& plan,
                      const protocol::borrow::RoleFiles& files);
@@ -59,6 +60,9 @@ class Tender {
   std::optional<scheduler::Warning> warning_;
   std::map<std::string, Role> roles_;
   std::optional<RoleLocks> locks_;
+  scheduler::ByNode<scheduler::NodeState> states_;  // of the machines in asked_about_
+  std::set<std::string> asked_about_;
+  Instant next_states_;
   bool has_begun_ = false;  // the script runs
 };
 

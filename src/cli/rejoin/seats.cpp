@@ -34,10 +34,7 @@ bool may_lack_no_kill = false;
 
 // A list that `srun hostname` has made names machines, of which some may be named like other roles.
 void read_machines_as_roles(protocol::JobSpec& spec, const ScriptFiles& script) {
-  std::set<std::string> roles;
-  for (const auto& node :
-       scheduler::own_nodes(std::nullopt).value_or(std::vector<scheduler::AllocatedNode>()))
-    roles.insert(node.name);
+  const std::set<std::string> roles = scheduler::nodes_of_terms();
   if (std::ranges::all_of(spec.nodes, [&](const auto& node) { return roles.contains(node.name); }))
     return;
   const std::vector<scheduler::Member>& members = script.roster().members;
@@ -49,8 +46,14 @@ void read_machines_as_roles(protocol::JobSpec& spec, const ScriptFiles& script) 
   }
 }
 
-Error cancel_for_loss(const std::string& first, const std::string& name, const ScriptFiles::Role& role) {
-  return cancel_script(first, {describe_obstacle(name, role) + ". A run without them could give a wrong result"});
+Result<ScriptFiles> read_patiently(const std::string& first) {
+  return scheduler::patiently([&] { return ScriptFiles::read(first); });
+}
+
+Error cancel_for_loss(const std::string& first, const std::string& name,
+                      const ScriptFiles::Role& role) {
+  return cancel_script(
+      first, {describe_obstacle(name, role) + ". A run without them could give a wrong result"});
 }
 
 // Empty if the launch can go on. A role whose files are lost ends the script.
@@ -190,8 +193,7 @@ Result<> seat_on_members(Plan& plan) {
     }
     spec.rejoin_config.borrows = !spec.native;
   }
-  const ScriptFiles script =
-      FERRY_TRY(is_split() ? await_machines(spec) : ScriptFiles::read(first));
+  const ScriptFiles script = FERRY_TRY(is_split() ? await_machines(spec) : read_patiently(first));
   const Roster& roster = script.roster();
   std::vector<std::string> machines;
   for (protocol::NodeSpec& node : spec.nodes) {
@@ -203,7 +205,8 @@ Result<> seat_on_members(Plan& plan) {
     node.runs_batch_script = node.manages_steps = node.may_lack_no_kill = false;
   }
   if (machines.empty()) return {};
-  const auto addresses = FERRY_TRY(scheduler::ask(scheduler::addresses_of(machines)));
+  const auto addresses = FERRY_TRY(
+      scheduler::patiently([&] { return scheduler::ask(scheduler::addresses_of(machines)); }));
   for (protocol::NodeSpec& node : spec.nodes) {
     if (addresses.contains(node.name)) node.address = {addresses.at(node.name)};
   }
@@ -243,7 +246,7 @@ Result<bool> HeldSeats::hold(const protocol::JobSpec& spec) {
   if (!is_split() && !config.borrows) return true;
   const RoleRecord record = FERRY_TRY(read_role_record(first_));
   if (is_split() || record.has_moves(first_)) {
-    const Result<ScriptFiles> script = ScriptFiles::read(first_);
+    const Result<ScriptFiles> script = read_patiently(first_);
     if (!script && is_split()) return false;
     if (!FERRY_TRY(are_seats_right(spec, FERRY_TRY(script)))) return false;
   }

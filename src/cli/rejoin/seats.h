@@ -27,9 +27,6 @@ class HeldSeats {
   RoleLocks::Roles with_ranks_;
 };
 
-// Returns once the script's allocation has ended, unless that has ended the caller.
-Error cancel_script(const std::string& first, Error loss);
-
 // Says why, and returns only if Slurm's signal has not ended this process.
 Error cancel_script(const std::string& first, Error loss);
 

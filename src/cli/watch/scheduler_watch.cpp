@@ -53,7 +53,13 @@ void SchedulerWatch::poll_later() {
                    [this] { poll(); });
 }
 
+// Sites limit a user's calls, so the nodes' states are not read as often as the members' ends.
 void SchedulerWatch::poll() {
+  if (has_members() && Clock::now() < next_states_) {
+    if (!has_job_ended_) react({});
+    return poll_later();
+  }
+  next_states_ = Clock::now() + timeouts::watch_poll_interval;
   Nodes all(nodes_.size());
   std::iota(all.begin(), all.end(), 0);
   std::erase_if(all, [this](NodeId id) { return spec_.nodes[id].is_vacant(); });

@@ -80,6 +80,7 @@ class SchedulerWatch {
   Programs programs_;
   net::Pending report_;
   std::uint64_t failed_polls_ = 0;  // in a row
+  Instant next_states_;
   bool has_job_ended_ = false;
   net::Timer next_poll_;
 };

@@ -254,10 +254,12 @@ Placement Chooser::finish() && {
 }
 
 bool is_sound(const JobSpec& spec, const Request& request, std::span<const NodeView> nodes) {
-  return request.source < nodes.size() &&
-         std::ranges::all_of(request.groups, [&](const LeavingGroup& group) {
-           return !group.ranks.empty() && group.ranks.front().rank < spec.rank_count();
-         });
+  return request.source < nodes.size() && std::ranges::all_of(
+                                              request.groups,
+                                              [&](const LeavingGroup& group) {
+                                                return !group.ranks.empty() &&
+                                                       group.ranks.front().rank < spec.rank_count();
+                                              });
 }
 
 }  // namespace
