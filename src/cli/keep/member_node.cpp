@@ -19,8 +19,8 @@
 #include "base/text.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
-#include "cli/rejoin/seats.h"
 #include "scheduler/allocation.h"
+#include "scheduler/members.h"
 
 namespace ferry::cli {
 namespace {
@@ -144,7 +144,6 @@ Result<int> keep_node(const std::string& first, std::uint32_t peers) {
         say("{}", paused.error().message);
       return;
     }
-    RoleLocks::remove(first);
     std::ignore = scheduler::end_allocations(roster->all_but(scheduler::own_allocation()));
     loop.stop();
   };

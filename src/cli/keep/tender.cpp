@@ -10,7 +10,6 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/rejoin/old_files.h"
 #include "cli/rejoin/role_files.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
@@ -37,7 +36,8 @@ Result<Tender> Tender::make(std::optional<scheduler::Warning> warning) {
 }
 
 void Tender::forget_earlier_starts() const {
-  for (const auto& [name, role] : roles_) forget_files_of(first_, name);
+  if (const Result<> noted = add_to_role_record(first_, RoleRecord::start()); !noted)
+    say("{}", noted.error().message);
 }
 
 void Tender::tend() {
@@ -49,13 +49,17 @@ void Tender::tend() {
   }
 }
 
-std::set<std::string> Tender::find_leaving(const Roster& roster) const {
+std::set<std::string> Tender::find_leaving(const Roster& roster) {
   const std::set<std::string> machines = machines_of(roster);
-  auto states = scheduler::ask(scheduler::states_of(std::vector(machines.begin(), machines.end())))
-                    .value_or(scheduler::ByNode<scheduler::NodeState>());
+  if (machines != asked_about_ || Clock::now() >= next_states_) {
+    states_ = scheduler::ask(scheduler::states_of(std::vector(machines.begin(), machines.end())))
+                  .value_or(scheduler::ByNode<scheduler::NodeState>());
+    asked_about_ = machines;
+    next_states_ = Clock::now() + timeouts::idle_states_interval;
+  }
   std::set<std::string> leaving;
   for (const Member& member : roster.members) {
-    const scheduler::NodeState& state = states[member.node];
+    const scheduler::NodeState& state = states_[member.node];
     if (state.is_draining || state.is_failing || state.awaits_reboot ||
         roster.is_running_out(member, Clock::now()))
       leaving.insert(member.allocation);
@@ -67,13 +71,17 @@ std::set<std::string> Tender::find_leaving(const Roster& roster) const {
 }
 
 void Tender::serve(const Roster& roster) {
+  const Result<RoleRecord> record = read_role_record(first_);
+  if (!record) return;
   const std::set<std::string> leaving = find_leaving(roster);
   const std::vector<std::string> excluded = excluded_machines(roster);
   std::vector<std::string> needless = roster.doubles;
   for (auto& [name, role] : roles_) {
     reap_carrier(name, role, roster);
-    const RolePlan plan = plan_role(roster, name, leaving, locks_->is_free(name));
-    follow_holder(name, role, plan);
+    const protocol::borrow::RoleFiles files = record->files_of(name);
+    const bool is_free = locks_->is_free(name) && role.carrier == 0;
+    const RolePlan plan = plan_role(roster, name, leaving, is_free, files.holder.allocation);
+    follow_holder(name, role, plan, files);
     needless.insert(needless.end(), plan.needless.begin(), plan.needless.end());
     if (plan.requests && Clock::now() >= role.next_request) request(name, role, roster);
     // A node that was given back meanwhile may be the only one to come.
@@ -105,10 +113,11 @@ void Tender::reap_carrier(const std::string& name, Role& role, const Roster& ros
     std::ignore = scheduler::end_allocations({successor->allocation});
 }
 
-void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan) {
+void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan,
+                           const protocol::borrow::RoleFiles& files) {
   const std::string holder = plan.holder != nullptr ? plan.holder->allocation : "";
   if (holder == role.holder) return;
-  if (!role.holder.empty() && allocation_with_files(first_, name) == role.holder) {
+  if (!role.holder.empty() && files.holder.allocation == role.holder) {
     say("Slurm's job {} for {} has ended with its local files, so a later run with ranks there "
         "will "
         "cancel this job",
@@ -120,8 +129,7 @@ void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& 
 }
 
 std::vector<std::string> Tender::excluded_machines(const Roster& roster) const {
-  std::set<std::string> names = machines_of(roster);
-  names.merge(barred_machines(first_));
+  std::set<std::string> names = machines_to_exclude(first_, roster);
   names.insert(terms_.excluded.begin(), terms_.excluded.end());
   return {names.begin(), names.end()};
 }

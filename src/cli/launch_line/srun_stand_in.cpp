@@ -106,7 +106,6 @@ void cancel_unless_slurm_reaches(const LaunchLine& line, const std::string& reas
 }
 
 [[noreturn]] void become_slurms_srun(const LaunchLine& line) {
-  keep_unsplit_roles_across_exec();
   const auto variables = scheduler::find_current_variables();
   for (const auto& [name, value] : variables.value_or(std::map<std::string, std::string>()))
     setenv(name.c_str(), value.c_str(), 1);

@@ -79,27 +79,47 @@ void Borrowing::perform(const borrow::Join& join) {
 // The agent goes first, since it could be undrained at any time.
 void Borrowing::perform(const borrow::GiveBack& give_back) {
   const NodeId node = give_back.node;
-  if (!lender_->may_dismiss(node)) return end_give_back(node);
+  if (spec_.nodes[node].is_vacant() || !lender_->may_dismiss(node)) return end_give_back(node);
   dismissals_[node] = agent::request(
       loop_, spec_.nodes[node].address, contact_.credentials, protocol::Dismiss{},
       timeouts::agent_dismissal, [this, node](const Result<agent::Response>& answer) {
         if (answer ? !std::holds_alternative<protocol::Accepted>(answer->reply)
                    : in_touch_.contains(node))
           return end_give_back(node);
-        lender_->may_vacate(node, [this, node](bool may) {
-          if (may) vacate(node);
-          end_give_back(node);
-        });
+        give_up(node);
       });
 }
 
+void Borrowing::give_up(NodeId node) {
+  const auto leave = [this, node](bool releases) {
+    if (const Result<> left = vacate(node, releases); !left)
+      log_info("borrow: {}", left.error().message);
+    end_give_back(node);
+  };
+  if (!lender_->may_release(node)) return leave(false);
+  give_up_.examine({node}, [this, node, leave](const GiveUp::Verdict& verdict) {
+    if (!verdict.free.empty()) return leave(true);
+    const std::string& why = verdict.kept.at(node);
+    if (!why.empty() && why != why_kept_[node])
+      say("{} is empty, but cannot be given back yet: {}", spec_.nodes[node].name, why);
+    why_kept_[node] = why;
+    end_give_back(node);
+  });
+}
+
 // The root refuses once the job has ended. Its files may then be on their way to this machine.
-void Borrowing::vacate(NodeId node) {
+// Another watch may have vacated the place meanwhile, and has then released the machine.
+Result<> Borrowing::vacate(NodeId node, bool releases) {
   const protocol::NodeSpec machine = spec_.nodes[node];
-  if (const Result<> vacated = vacate_place(contact_, node, machine); !vacated)
-    return log_info("borrow: {}", vacated.error().message);
-  lender_->release({machine.name, machine.allocation}, true, machine.role);
+  if (machine.is_vacant()) return {};
+  FERRY_TRY(vacate_place(contact_, node, machine));
+  why_kept_.erase(node);
+  const Result<> recorded = releases ? record_departure(spec_, node) : Result<>();
+  if (!recorded) say("{} is not given back: {}", machine.name, recorded.error().message);
+  if (releases && recorded)
+    lender_->release({machine.name, machine.allocation}, true, machine.role);
   on_change_();
+  return {};
 }
 
 void Borrowing::end_give_back(NodeId node) {
@@ -107,9 +127,14 @@ void Borrowing::end_give_back(NodeId node) {
 }
 
 void Borrowing::perform(const borrow::Retire& retire) {
+  if (retire.is_unfit) {
+    say("{} cannot take the ranks for which it was borrowed, so another is asked for",
+        spec_.nodes[retire.node].name);
+    lender_->note_unfit(spec_.nodes[retire.node].name);
+  }
   programs_.run(
       {own_executable(), "drain", "--job", agent::format_job_id(spec_.id), "--stay-on", "--reason",
-       "it was borrowed for a drain that is called off", spec_.nodes[retire.node].name},
+       "it was borrowed for a drain that does not use it", spec_.nodes[retire.node].name},
       [](const auto&) {});
 }
 
