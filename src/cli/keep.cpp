@@ -14,14 +14,14 @@
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
-#include "cli/keep/job_shape.h"
 #include "cli/keep/member_node.h"
 #include "cli/keep/other_launchers.h"
-#include "cli/keep/script_environment.h"
 #include "cli/keep/sweeper.h"
 #include "cli/keep/tender.h"
 #include "cli/keep/wrapped_script.h"
 #include "cli/rejoin/old_files.h"
+#include "cli/script/job_shape.h"
+#include "cli/script/script_environment.h"
 #include "cli/subcommands.h"
 #include "protocol/report.h"
 #include "scheduler/allocation.h"
@@ -64,8 +64,13 @@ Result<> take_resources_of_probe(const std::string& first, const scheduler::Subm
   const std::string path = fmt::format("{}/sbatch-{}.nodes", agent::ferry_home(), first);
   unlink(path.c_str());
   scheduler::forget_tasks_and_memory();
-  FERRY_TRY(scheduler::submit_probe(
-      first, scheduler::words_for_nodes(line, scheduler::own_node_name()), path));
+  const std::vector<std::string> words =
+      scheduler::words_for_nodes(line, scheduler::own_node_name());
+  FERRY_TRY(scheduler::patiently([&]() -> Result<> {
+    FERRY_TRY(
+        scheduler::end_members_of(first));  // of a lost answer, or of a start before a requeue
+    return scheduler::submit_probe(first, words, path);
+  }));
   for (const Instant began = Clock::now();; std::this_thread::sleep_for(std::clamp<Duration>(
            (Clock::now() - began) / 8, timeouts::borrow_retry_min, timeouts::borrow_retry_max))) {
     if (const auto roster = scheduler::read_roster(first); roster && roster->members.empty()) break;
@@ -85,7 +90,6 @@ Result<> take_resources_of_probe(const std::string& first, const scheduler::Subm
 Result<> get_nodes(const scheduler::SubmitLine& line) {
   const std::string first = scheduler::own_allocation();
   FERRY_TRY(make_private_directories(agent::ferry_home()));
-  FERRY_TRY(scheduler::end_members_of(first));  // of a start before a requeue
   if (const Result<> started = start_sweeper(); !started)
     say("a request for a node may outlast this job: {}", started.error().message);
   setenv(scheduler::sbatch_variable, first.c_str(), 1);

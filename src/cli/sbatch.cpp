@@ -7,9 +7,9 @@
 #include "base/core_dumps.h"
 #include "base/installation.h"
 #include "base/log.h"
-#include "cli/keep/script_environment.h"
 #include "cli/keep/split_plan.h"
 #include "cli/keep/wrapped_script.h"
+#include "cli/script/script_environment.h"
 #include "cli/subcommands.h"
 #include "scheduler/variables.h"
 

@@ -3,9 +3,9 @@
 
 #include "base/installation.h"
 #include "base/log.h"
-#include "cli/keep/job_shape.h"
 #include "cli/launch/shell_words.h"
 #include "cli/launch/substitutes.h"
+#include "cli/script/job_shape.h"
 #include "cli/subcommands.h"
 #include "scheduler/allocation.h"
 

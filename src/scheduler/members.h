@@ -80,7 +80,7 @@ Result<> exclude_from(const Member& waiting, std::span<const std::string> nodes)
 Result<> end_allocations(const std::vector<std::string>& allocations);
 // Stops the members' steps while the first allocation is paused, and lets them go on afterwards.
 Result<> pause_with_first(const Roster& roster);
-Result<> end_members_of(const std::string& first);  // insists
+Result<> end_members_of(const std::string& first);  // patiently
 
 // After a job. An agent that has joined it just as it ended waits for the node timeout, and its
 // step would keep its member from being given back for that long.
@@ -90,6 +90,13 @@ Result<> end_lingering_steps(const std::string& step_name);
 // nodes move out. Otherwise it is empty.
 std::string allocation_of_ferry_sbatch();
 constexpr const char* sbatch_variable = "FERRY_SBATCH";
+
+// A launch of a split script cannot do without the scheduler's answers. Any other has fallbacks,
+// and must not be held up.
+template <class T>
+Result<T> ask_for_launch(const Question<T>& question) {
+  return allocation_of_ferry_sbatch().empty() ? ask(question) : ask_patiently(question);
+}
 
 // What Slurm said then of the allocation whose terms the members get.
 constexpr const char* terms_variable = "FERRY_SBATCH_TERMS";

@@ -4,7 +4,6 @@
 
 #include <functional>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "base/timeouts/commands.h"
@@ -50,15 +49,36 @@ Question<T> follow_up(Question<T> first, Choose choose) {
   };
 }
 
-// Gives an error if the scheduler has had its time.
-Question<std::string> with_deadline(Question<std::string> question);
+Error error_of_silence();
 
-// Blocks. Each command of the scheduler's has a deadline.
+// Gives that error once the scheduler has had its time.
+template <class T>
+Question<T> with_deadline(Question<T> question) {
+  struct Asking {
+    explicit Asking(net::Loop& loop) : deadline(loop) {}
+    net::Timer deadline;
+    net::Pending answer;
+  };
+  return [question = std::move(question)](net::Loop& loop, const Hear<T>& hear) {
+    auto asking = std::make_shared<Asking>(loop);
+    asking->deadline.after(timeouts::slurm_query, [&answer = asking->answer, hear] {
+      answer.reset();
+      hear(tl::unexpected(error_of_silence()));
+    });
+    asking->answer = question(loop, [&deadline = asking->deadline, hear](Result<T> answer) {
+      deadline.cancel();
+      hear(std::move(answer));
+    });
+    return net::Pending(asking);
+  };
+}
+
+// Blocks.
 template <class T>
 Result<T> ask(const Question<T>& question) {
   net::Loop loop;
   std::optional<Result<T>> answer;
-  const net::Pending pending = question(loop, [&](Result<T> outcome) {
+  const net::Pending pending = with_deadline(question)(loop, [&](Result<T> outcome) {
     answer = std::move(outcome);
     loop.stop();
   });
@@ -66,22 +86,25 @@ Result<T> ask(const Question<T>& question) {
   return std::move(*answer);
 }
 
-// The scheduler's commands fail alike when it refuses, and when it is busy or restarts. So there is
-// one rule for a question that it never refuses, and one for an order. Both block.
+// After that many failures of one command: waits until the scheduler answers another question, and
+// returns whether to try again.
+bool awaits_next_attempt(int failures);
 
-// Repeats `attempt`, which only asks, until it has an answer or the scheduler has had its time.
+// The one rule for repeats. The scheduler's commands fail alike when it refuses, and when it is
+// busy or restarts. So `attempt` is repeated a few times, each time once the scheduler answers
+// again. An error is then a refusal, or means that it has stayed away. An order must be harmless if
+// it is carried out twice. Blocks.
 template <class Attempt>
 auto patiently(Attempt attempt) {
-  const Instant limit = Clock::now() + timeouts::slurm_absence;
-  for (Duration delay = timeouts::slurm_retry_min;; delay *= 2) {
+  for (int failures = 1;; ++failures) {
     auto answer = attempt();
-    if (answer || lacks_commands(answer.error()) || Clock::now() + delay > limit) return answer;
-    std::this_thread::sleep_for(delay);
+    if (answer || lacks_commands(answer.error()) || !awaits_next_attempt(failures)) return answer;
   }
 }
 
-// Repeats an order that is harmless when given twice, each time once the scheduler answers again.
-// An error is a refusal, or means that the scheduler has stayed away.
-Result<> insist(const std::function<Result<>()>& give_order);
+template <class T>
+Result<T> ask_patiently(const Question<T>& question) {
+  return patiently([&] { return ask(question); });
+}
 
 }  // namespace ferry::scheduler

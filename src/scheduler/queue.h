@@ -49,7 +49,8 @@ struct Request {
   Instant ends_at = never;
   std::vector<std::string> options;  // the scheduler's own, which override the above
   std::vector<std::string> command;
-  bool warns = true;  // the command gets SIGTERM ahead of the time limit
+  bool may_be_short = false;  // half of the time is better than no node
+  bool warns = true;          // the command gets SIGTERM ahead of the time limit
 };
 Question<std::string> submit(const Request& request);  // gives the allocation's id
 

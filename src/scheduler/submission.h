@@ -68,8 +68,8 @@ std::map<std::string, std::string> variables_of_resources();
 void forget_tasks_and_memory();
 
 // Submits a job that only writes its variables_of_resources() to that file, and ends.
-Result<std::string> submit_probe(const std::string& first, std::vector<std::string> words,
-                                 const std::string& output);
+Result<> submit_probe(const std::string& first, std::vector<std::string> words,
+                      const std::string& output);
 
 Result<> requeue(const std::string& allocation);
 

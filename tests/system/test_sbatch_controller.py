@@ -42,6 +42,8 @@ def submit_with_commands(site, text, *options, variables=()):
 
 
 def expect_to_survive_preemption(site, user, job):
+    wait_until(lambda: "3 line" in user.read("out") or site.outcome_of(job), "the model's output")
+    assert not site.outcome_of(job), user.read("err")
     await_model(user)
     assert len(site.jobs("-u", str(user.uid), "-n", f"ferry-{job}-n1")) == 1, user.read("err")
     let_owner_take(site, "n1")

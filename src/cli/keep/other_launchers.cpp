@@ -9,8 +9,8 @@
 
 #include "base/installation.h"
 #include "base/spawn.h"
-#include "cli/keep/job_shape.h"
 #include "cli/rejoin/seats.h"
+#include "cli/script/job_shape.h"
 #include "scheduler/allocation.h"
 #include "scheduler/submission.h"
 

@@ -30,4 +30,16 @@ Instant time_to_warn(Instant noticed, Instant ends_at, Duration lead) {
   return std::max(ends_at - lead, noticed + (ends_at - noticed) / 2);
 }
 
+Warned next_warning(const EndOfHolder& end, const std::optional<scheduler::Warning>& asked,
+                    Warned so_far, Instant now) {
+  const Duration notice = end.ends_at - end.noticed;
+  if (asked && so_far == Warned::not_yet && (end.is_refused || !end.has_successor) &&
+      now >= time_to_warn(end.noticed, end.ends_at, asked->lead))
+    return Warned::as_asked;
+  // SIGTERM would cut short what the job does upon its own signal.
+  const Duration lead = asked ? notice / 4 : notice / 2;
+  return end.is_preempted && end.is_refused && now >= end.ends_at - lead ? Warned::with_sigterm
+                                                                         : so_far;
+}
+
 }  // namespace ferry::cli

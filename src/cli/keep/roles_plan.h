@@ -4,6 +4,7 @@
 #include <set>
 
 #include "scheduler/members.h"
+#include "scheduler/submission.h"
 
 namespace ferry::cli {
 
@@ -26,5 +27,19 @@ RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
 // When the program is to be warned of a holder that has no successor. A grace time is shorter than
 // most leads, so half of the time since it was `noticed` is left for a successor to come.
 Instant time_to_warn(Instant noticed, Instant ends_at, Duration lead);
+
+struct EndOfHolder {
+  Instant noticed;
+  Instant ends_at;
+  bool is_preempted = false;
+  bool has_successor = false;  // that runs
+  bool is_refused = false;     // the drain of its ranks
+};
+enum class Warned : std::uint8_t { not_yet, as_asked, with_sigterm };
+
+// Under sbatch the job would get its own signal, and at a preemption SIGTERM. Here it gets them
+// only if the node is likely to be lost. Returns `so_far` unless a further one is due.
+Warned next_warning(const EndOfHolder& end, const std::optional<scheduler::Warning>& asked,
+                    Warned so_far, Instant now);
 
 }  // namespace ferry::cli

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/launch/script_notices.h"
 #include "cli/rejoin/role_files.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
@@ -88,11 +89,9 @@ void Tender::serve(const Roster& roster) {
     if (plan.successor != nullptr && plan.successor->node.empty() && !role.excluded.empty() &&
         std::exchange(role.excluded, excluded) != excluded)
       std::ignore = scheduler::exclude_from(*plan.successor, excluded);
-    if (plan.carries) {
-      carry(name, role);
-    } else if (plan.holder != nullptr && roster.is_running_out(*plan.holder, Clock::now())) {
-      warn(role, *plan.holder);
-    }
+    if (plan.carries) carry(name, role);
+    if (plan.holder != nullptr && roster.is_running_out(*plan.holder, Clock::now()))
+      warn(role, *plan.holder, plan.carries);
   }
   std::ignore = scheduler::end_allocations(needless);
 }
@@ -124,7 +123,7 @@ void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& 
         role.holder, name);
   }
   role.holder = holder;
-  role.has_warned = false;
+  role.warned = Warned::not_yet;
   role.noticed_end = never;
 }
 
@@ -161,15 +160,21 @@ void Tender::carry(const std::string& name, Role& role) {
                      .value_or(0);
 }
 
-void Tender::warn(Role& role, const Member& holder) {
+void Tender::warn(Role& role, const Member& holder, bool has_successor) {
   role.noticed_end = std::min(role.noticed_end, Clock::now());
-  if (!has_begun_ || !warning_ || role.has_warned ||
-      Clock::now() < time_to_warn(role.noticed_end, holder.ends_at, warning_->lead))
-    return;
+  if (!has_begun_) return;
+  const EndOfHolder end{role.noticed_end, holder.ends_at, holder.is_preempted, has_successor,
+                        has_refused_drain(holder.allocation)};
+  const Warned next = next_warning(end, warning_, role.warned, Clock::now());
+  if (next == role.warned) return;
+  const scheduler::Warning warning =
+      next == Warned::as_asked ? *warning_ : scheduler::Warning{"TERM"};
   // This comes first, since the signal may end the script, and so this process.
-  say("no node has come in place of {}, which Slurm takes in {:.0f} s; the job gets its signal {}",
-      holder.node, to_seconds(holder.ends_at - Clock::now()), warning_->signal);
-  role.has_warned = scheduler::send_warning(first_, *warning_).has_value();
+  say("{} {}, which Slurm takes in {:.0f} s; the job gets {} signal {}",
+      end.is_refused ? "the ranks cannot leave" : "no node has come in place of", holder.node,
+      to_seconds(holder.ends_at - Clock::now()), next == Warned::as_asked ? "its" : "the",
+      warning.signal);
+  if (scheduler::send_warning(first_, warning)) role.warned = next;
 }
 
 }  // namespace ferry::cli

@@ -32,7 +32,7 @@ class Tender {
     std::uint32_t cpus = 0;
     std::string holder;  // the allocation that the next two are about
     Instant noticed_end = never;
-    bool has_warned = false;
+    Warned warned = Warned::not_yet;
     bool stays_in_first = false;  // since it could not be moved out
     pid_t carrier = 0;
     Instant next_carry;
@@ -52,7 +52,7 @@ class Tender {
                std::optional<std::string> machine = {});
   void carry(const std::string& name, Role& role);
   void reap_carrier(const std::string& name, Role& role, const scheduler::Roster& roster);
-  void warn(Role& role, const scheduler::Member& holder);
+  void warn(Role& role, const scheduler::Member& holder, bool has_successor);
   std::vector<std::string> excluded_machines(const scheduler::Roster& roster) const;
 
   std::string first_;

@@ -9,12 +9,12 @@
 #include "base/log.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
-#include "cli/keep/job_shape.h"
-#include "cli/keep/script_environment.h"
 #include "cli/keep/split_plan.h"
 #include "cli/keep/sweeper.h"
 #include "cli/keep/tender.h"
 #include "cli/keep/wrapped_script.h"
+#include "cli/script/job_shape.h"
+#include "cli/script/script_environment.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 #include "scheduler/steps.h"
@@ -24,7 +24,7 @@ namespace ferry::cli {
 namespace {
 
 Result<bool> has_steps_on(const std::string& first, const std::set<std::string>& nodes) {
-  const scheduler::Steps steps = FERRY_TRY(scheduler::ask(scheduler::steps_of(first)));
+  const scheduler::Steps steps = FERRY_TRY(scheduler::ask_patiently(scheduler::steps_of(first)));
   return std::ranges::any_of(steps.listed, [&](const scheduler::Step& step) {
     return std::ranges::any_of(step.nodes, [&](const auto& node) { return nodes.contains(node); });
   });
@@ -44,13 +44,14 @@ Result<SplitFacts> survey(const std::string& first, const ShapeNote& note) {
   std::set<std::string> others = facts.job.nodes;
   others.erase(scheduler::own_node_name());
   if (others.empty()) return facts;
-  facts.site = FERRY_TRY(scheduler::facts_of_site());
+  facts.site = FERRY_TRY(scheduler::patiently(scheduler::facts_of_site));
   if (facts.site.limits_jobs)
     facts.limits = FERRY_TRY(scheduler::limits_for(scheduler::options_of_terms(facts.job.terms)));
   facts.has_other_steps = FERRY_TRY(has_steps_on(first, others));
-  facts.do_others_wait = FERRY_TRY(scheduler::do_others_wait_for(first, facts.job.nodes));
-  auto states =
-      FERRY_TRY(scheduler::ask(scheduler::states_of(std::vector(others.begin(), others.end()))));
+  facts.do_others_wait = FERRY_TRY(
+      scheduler::patiently([&] { return scheduler::do_others_wait_for(first, facts.job.nodes); }));
+  auto states = FERRY_TRY(
+      scheduler::ask_patiently(scheduler::states_of(std::vector(others.begin(), others.end()))));
   facts.has_node_out_of_service =
       std::ranges::any_of(others, [&](const auto& node) { return !states[node].in_service; });
   return facts;
@@ -71,7 +72,7 @@ Result<Tender> prepare_tender(const std::string& script) {
 
 // The launch's standard error may be a pipe, whose reader waits for its end.
 Fd open_errors(const std::string& path) {
-  if (Result<Fd> file = open_file(path, O_WRONLY | O_APPEND | O_NONBLOCK)) return std::move(*file);
+  if (Fd file = open_errors_of_script(path)) return file;
   struct stat status{};
   const bool is_file = fstat(STDERR_FILENO, &status) == 0 && S_ISREG(status.st_mode);
   return Fd(is_file ? fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0)
@@ -81,7 +82,7 @@ Fd open_errors(const std::string& path) {
 // An error means that the job has not shrunk.
 Result<Tender> split_job(ShapeNote& note, Fd& errors) {
   const std::string first = scheduler::own_allocation();
-  const SplitFacts facts = FERRY_TRY(scheduler::patiently([&] { return survey(first, note); }));
+  const SplitFacts facts = FERRY_TRY(survey(first, note));
   const SplitPlan plan = plan_split(facts);
   if (plan.way == SplitPlan::Way::stays_whole) return fail("{}", plan.reason);
   // Slurm frees a node that a job gives up while that job's epilog still runs there.
@@ -167,7 +168,7 @@ Result<> Tender::give_up_nodes() {
   const std::string own = scheduler::own_node_name();
   for (auto& [name, role] : roles_) {
     if (name == own) continue;
-    FERRY_TRY(scheduler::insist([&]() -> Result<> {
+    FERRY_TRY(scheduler::patiently([&]() -> Result<> {
       // A request may have been queued though its answer was lost.
       if (role.request_delay != Duration() &&
           std::ranges::count(FERRY_TRY(scheduler::read_roster(first_)).members, name,
@@ -183,8 +184,7 @@ Result<> Tender::give_up_nodes() {
     if (scheduler::is_held_by_limit(member.reason))
       return fail("Slurm would not start a job for {} ({})", member.role, member.reason);
   }
-  const Result<> shrunk =
-      scheduler::insist([&] { return scheduler::ask(scheduler::shrink(first_, {own})); });
+  const Result<> shrunk = scheduler::ask_patiently(scheduler::shrink(first_, {own}));
   // An order that has got no answer may yet have been carried out, and only Slurm can tell.
   while (!shrunk) {
     const Result<scheduler::Roster> now = scheduler::await_roster(first_);

@@ -11,6 +11,7 @@
 #include "net/socket.h"
 #include "protocol/release.h"
 #include "scheduler/cluster.h"
+#include "scheduler/members.h"
 #include "scheduler/steps.h"
 
 namespace ferry::cli {
@@ -121,7 +122,7 @@ std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, const AgentOptions
 std::vector<AgentCommand> step_commands(std::span<Host> hosts, const AgentOptions& agents) {
   std::vector<std::string> names;
   for (const Host& host : hosts) names.push_back(host.name);
-  const auto addresses = scheduler::ask(scheduler::addresses_of(names));
+  const auto addresses = scheduler::ask_for_launch(scheduler::addresses_of(names));
   std::map<std::optional<std::size_t>, std::vector<NodeId>> nodes_by_component;
   for (NodeId node = 0; node < hosts.size(); ++node) {
     Host& host = hosts[node];

@@ -25,6 +25,7 @@
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 #include "scheduler/granted_nodes.h"
+#include "scheduler/members.h"
 #include "scheduler/needed_nodes.h"
 
 namespace ferry::cli {
@@ -90,7 +91,8 @@ Result<> describe_job(const RunOptions& options, const Nodes& nodes, const Mappi
   }
   if (nodes.launcher == Launcher::stand_in) return {};
   if (scheduler::in_allocation()) {
-    const auto settings = scheduler::ask(scheduler::settings()).value_or(scheduler::Settings());
+    const auto settings =
+        scheduler::ask_for_launch(scheduler::settings()).value_or(scheduler::Settings());
     spec.slurm_signals_every_process = settings.signals_every_process;
     if (options.native) return {};
     scheduler::mark_needed_nodes(spec.nodes, options.assume_no_kill);
@@ -212,8 +214,9 @@ Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launche
   agents.step_options = options.step_options;
   agents.step_name = step_name_of(job);
   if (launcher == Launcher::slurm)
-    agents.munge_socket =
-        scheduler::ask(scheduler::settings()).value_or(scheduler::Settings()).munge_socket;
+    agents.munge_socket = scheduler::ask_for_launch(scheduler::settings())
+                              .value_or(scheduler::Settings())
+                              .munge_socket;
   if (!options.key_file.empty()) agents.key_file = std::filesystem::absolute(options.key_file);
   return agents;
 }

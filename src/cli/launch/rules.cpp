@@ -2,6 +2,7 @@
 
 #include "base/timeouts/commands.h"
 #include "scheduler/cluster.h"
+#include "scheduler/members.h"
 
 namespace ferry::cli {
 namespace {
@@ -35,7 +36,7 @@ LauncherRules rules_of_srun(const RunOptions& options, const scheduler::StepSett
 
 scheduler::StepSettings settings_of_site(protocol::Launcher launcher) {
   if (launcher != protocol::Launcher::slurm) return {};
-  return scheduler::ask(scheduler::step_settings()).value_or(scheduler::StepSettings());
+  return scheduler::ask_for_launch(scheduler::step_settings()).value_or(scheduler::StepSettings());
 }
 
 LauncherRules rules_of_launcher(const RunOptions& options, const scheduler::StepSettings& site) {

@@ -23,4 +23,12 @@ void warn_of_outdated_variables() {
       variables->at("SLURM_JOB_NODELIST"));
 }
 
+Result<> note_refused_drain(const std::string& member, bool is_refused) {
+  return write_allocation_note(member, "refused", is_refused ? "yes\n" : "");
+}
+
+bool has_refused_drain(const std::string& member) {
+  return !read_allocation_note(member, "refused").empty();
+}
+
 }  // namespace ferry::cli

@@ -13,6 +13,7 @@
 #include "base/timeouts/rejoin.h"
 #include "cli/rejoin/old_files.h"
 #include "cli/rejoin/role_files.h"
+#include "cli/script/job_shape.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 #include "scheduler/node_variables.h"
@@ -271,7 +272,7 @@ void HeldSeats::end_script_if_node_is_lost() const {
 // A status would not do, since most scripts go on after a failed run. Slurm too ends a job that
 // loses a node. The wait is for its signal, before which the script must not go on.
 Error cancel_script(const std::string& first, Error loss) {
-  say("{}, so the job is cancelled", loss.message);
+  say_to_script(loss.message + ", so the job is cancelled");
   for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
     const Result<Roster> roster = scheduler::read_roster(first);
     if (roster && !roster->has_first) return loss;

@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/launch/script_notices.h"
 #include "cli/status/inquiry.h"
 #include "scheduler/members.h"
 
@@ -272,6 +273,7 @@ void SchedulerWatch::drain(const Nodes& nodes) {
   // A drain that waits for a borrowed machine has to be called off if its node is resumed.
   for (const NodeId node : nodes) {
     nodes_[node].actions = {true, never, spec_.rejoin_config.borrows ? Clock::now() : never};
+    note_refusal(node, false);
   }
   Programs::Arguments arguments = ferry_arguments("drain", nodes);
   arguments.insert(
@@ -295,12 +297,21 @@ void SchedulerWatch::drain(const Nodes& nodes) {
                  .next_undrain = Clock::now(),
                  .is_relieved = actions.is_relieved};
       if (output && !nodes_[node].state.in_service) hand_back(node);
+      note_refusal(node, !output);
       nodes_[node].has_refused_split |= nodes_[node].splits && !output;
       tries_again = !output && !nodes_[node].splits;
     }
     if (tries_again) return say("trying again in {:g} s", to_seconds(timeouts::slurm_drain_retry));
     allocations_.advance({});
   });
+}
+
+// `ferry keep --tend` then passes Slurm's warnings on, which the member's agent has ignored.
+void SchedulerWatch::note_refusal(NodeId id, bool is_refused) {
+  if (nodes_[id].ends_at == never || std::exchange(nodes_[id].is_refused, is_refused) == is_refused)
+    return;
+  if (const Result<> noted = note_refused_drain(spec_.nodes[id].allocation, is_refused); !noted)
+    log_warning("scheduler: cannot note a refused drain: {}", noted.error().message);
 }
 
 void SchedulerWatch::undrain(const Nodes& nodes) {

@@ -48,6 +48,7 @@ class SchedulerWatch {
     Instant ends_at = never;                         // if its own allocation is running out
     bool splits = false;  // it leaves the first allocation only since a member has come for it
     bool has_refused_split = false;
+    bool is_refused = false;       // its last drain before the end of its allocation
     bool has_only_exited = false;  // ranks, whose files can be carried without them
   };
 
@@ -64,6 +65,7 @@ class SchedulerWatch {
   Standing standing_of(NodeId id, const protocol::NodeStatus& status) const;
   Nodes find_reboot_turns() const;
   void hand_back(NodeId id);
+  void note_refusal(NodeId id, bool is_refused);
   void give_up_absent(NodeId id);
   void request_absent_nodes();
   void drain(const Nodes& nodes);

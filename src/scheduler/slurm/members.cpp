@@ -52,6 +52,14 @@ Result<Duration> longest_time_in(std::span<const std::string> options) {
   return std::min(longest, FERRY_TRY(limits_for(options)).longest_job.value_or(longest));
 }
 
+// Up to 25.11, OverSubscribe=NO means that. Later it is the default, and Exclusive has the answer.
+Result<bool> has_whole_nodes(const std::string& allocation) {
+  const std::string job = FERRY_TRY(ask(slurm::details_of(allocation)));
+  return std::ranges::all_of(slurm::values_in(job, "Exclusive"), [](std::string_view kind) {
+    return kind == "NODE" || kind == "TOPO";
+  });
+}
+
 Result<Question<std::string>> submission_of_member(const std::string& first, const Roster& roster,
                                                    Request request, std::size_t peers) {
   request.warns = false;
@@ -195,6 +203,7 @@ Result<Roster> await_roster(const std::string& first) {
 Result<std::string> request_member(const std::string& first, const Roster& roster,
                                    const std::string& role, Request request, std::size_t peers) {
   request.name = name_of_member(first, role);
+  request.may_be_short = !roster.first.contains(role);
   const std::string output = FERRY_TRY(
       submission_of_member(first, roster, std::move(request), peers).and_then(ask<std::string>));
   const auto rows = slurm::rows_of_jobs(output);
@@ -205,7 +214,7 @@ Result<std::string> request_member(const std::string& first, const Roster& roste
 Result<> test_request_for_member(const std::string& first, const Roster& roster, Request request) {
   request.name = name_of_member(first, "");
   request.options.emplace_back("--test-only");
-  return insist([&]() -> Result<> {
+  return patiently([&]() -> Result<> {
     FERRY_TRY(submission_of_member(first, roster, request, 1).and_then(ask<std::string>));
     return {};
   });
@@ -242,7 +251,7 @@ Result<Duration> start_of_sole_stay(const std::string& first, const std::string&
   if (!seconds) return fail("Slurm does not say when job {} began", allocation);
   const Duration start = std::chrono::seconds(*seconds);
   FERRY_TRY(check_sole_use(first, machine, start));
-  if (fields[1] == "NO") return start;
+  if (fields[1] == "NO" && FERRY_TRY(has_whole_nodes(allocation))) return start;
   const std::string node = FERRY_TRY(ask(slurm::command({"scontrol", "show", "node", machine})));
   if (allocation != first && std::ranges::count(slurm::values_in(node, "CPUTot"), fields[2]) > 0)
     return start;
@@ -260,12 +269,18 @@ Result<bool> do_others_wait_for(const std::string& first, const std::set<std::st
   const std::string waiting = FERRY_TRY(ask(slurm::command(
       {"squeue", "--all", "--noheader", "--states=PENDING", "--format=%A %j %r",
        fmt::format("--partition={}", fmt::join(std::set(names.begin(), names.end()), ","))})));
-  // These reasons keep a job waiting even if nodes are free.
-  constexpr std::array others = {"Dependency", "BeginTime", "JobArray", "Licenses", "held"};
+  // These reasons keep a job waiting even if nodes are free. A limit on what a user or an account
+  // has at one time is none of them, since a shrink makes room below it.
+  const auto has_no_use_for_nodes = [](std::string_view reason) {
+    return std::ranges::any_of(
+        split("Dependency JobHeld held BeginTime JobArray Partition Licenses Invalid "
+              "BadConstraints PerJob QOSMin",
+              " "),
+        [&](std::string_view piece) { return reason.find(piece) != reason.npos; });
+  };
   return std::ranges::any_of(slurm::rows_of_jobs(waiting), [&](const auto& words) {
     return words.size() > 2 && !words[1].starts_with(name_of_member(first, "")) &&
-           !is_held_by_limit(words.back()) &&
-           std::ranges::none_of(others, [&](auto each) { return words.back().starts_with(each); });
+           !has_no_use_for_nodes(words.back());
   });
 }
 
@@ -293,7 +308,7 @@ Result<> pause_with_first(const Roster& roster) {
 
 Result<> end_members_of(const std::string& first) {
   const std::vector<std::string> members = FERRY_TRY(await_roster(first)).all_but("");
-  return insist([&] { return end_allocations(members); });
+  return patiently([&] { return end_allocations(members); });
 }
 
 Result<> end_lingering_steps(const std::string& step_name) {

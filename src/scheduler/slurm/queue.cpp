@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/hostlist.h"
 #include "base/shell_quoting.h"
@@ -121,6 +122,11 @@ Question<std::string> submit(const Request& request) {
   if (request.ends_at != never) {
     const auto left = std::chrono::ceil<std::chrono::minutes>(request.ends_at - Clock::now());
     arguments.push_back(fmt::format("--time={}", left.count()));
+    // Rounded up, the time may reach into a reservation that the first allocation keeps clear of.
+    const auto least = request.may_be_short ? left.count() / 2 : left.count() - 1;
+    if (least > 0 && slurm::value_of_option(request.options, "--time").empty() &&
+        slurm::value_of_option(request.options, "-t").empty())
+      arguments.push_back(fmt::format("--time-min={}", least));
   }
   // The first allocation may yet be extended, or the partition may set a limit of its own.
   if (request.warns) {
@@ -153,15 +159,16 @@ Question<> shrink(const std::string& allocation, const std::set<std::string>& ke
       [order](const Result<>& may_shrink) { return may_shrink ? order : Question<>(); });
 }
 
-// One failure may be a controller's last moment, and the next its first.
-Result<> insist(const std::function<Result<>()>& give_order) {
-  constexpr int attempts = 3;
-  for (int attempt = 1;; ++attempt) {
-    Result<> outcome = give_order();
-    if (outcome || attempt == attempts) return outcome;
-    std::this_thread::sleep_for(attempt * timeouts::slurm_retry_min);
-    FERRY_TRY(patiently([] { return ask(own_jobs({"--format=%A"})); }));
+bool awaits_next_attempt(int failures) {
+  constexpr int attempts = 5;
+  if (failures >= attempts) return false;
+  const Instant limit = Clock::now() + timeouts::slurm_absence;
+  for (Duration delay = failures * timeouts::slurm_retry_min; Clock::now() < limit;
+       delay = std::min(2 * delay, timeouts::slurm_query)) {
+    std::this_thread::sleep_for(delay);
+    if (ask(own_jobs({"--format=%A"}))) return true;
   }
+  return false;
 }
 
 Result<> cancel_by_name(const std::set<std::string>& names, bool running_ones_too) {

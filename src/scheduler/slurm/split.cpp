@@ -56,7 +56,7 @@ JobFacts parse_job_facts(std::string_view description) {
 }
 
 Result<JobFacts> facts_of_job(const std::string& allocation) {
-  return ask(slurm::details_of(allocation)).map(parse_job_facts);
+  return ask_patiently(slurm::details_of(allocation)).map(parse_job_facts);
 }
 
 std::string without_nodes(const std::string& terms, const std::set<std::string>& nodes) {
@@ -112,11 +112,11 @@ Result<Limits> limits_for(std::span<const std::string> options) {
                                    "accounts=" + account,
                                    "users=" + variable("SLURM_JOB_USER")};
   if (!quality.empty()) line.push_back("qos=" + quality);
-  return ask(slurm::command(line)).map(parse_limits);
+  return ask_patiently(slurm::command(line)).map(parse_limits);
 }
 
 Result<std::string> script_of(const std::string& allocation) {
-  return ask(
+  return ask_patiently(
       slurm::command({"scontrol", "write", "batch_script", slurm::job_argument(allocation), "-"}));
 }
 

@@ -7,6 +7,7 @@
 #include "base/shell_quoting.h"
 #include "base/text.h"
 #include "protocol/release.h"
+#include "scheduler/members.h"
 #include "scheduler/munge.h"
 #include "scheduler/node_variables.h"
 #include "scheduler/slurm/commands.h"
@@ -38,7 +39,7 @@ std::uint64_t mebibytes_per_cpu(std::string_view job, std::uint64_t asked) {
 // site's default, a shell outside the allocation has none, and a job inherits those of the job that
 // has submitted it.
 std::vector<std::string> memory_variables(const std::string& allocation) {
-  const auto answer = ask(slurm::details_of(allocation));
+  const auto answer = ask_for_launch(slurm::details_of(allocation));
   if (!answer) {
     if (variable("SLURM_JOB_ID") != allocation) return {};
     return {"FERRY_SLURM_MEM_PER_NODE=" + variable("SLURM_MEM_PER_NODE"),
@@ -63,7 +64,7 @@ std::vector<std::string> memory_variables(const std::string& allocation) {
 std::optional<std::string> option_for_all_gpus(const std::string& allocation) {
   const bool is_per_task = !variable("SLURM_GPUS_PER_TASK").empty();
   if (!is_per_task && variable("SLURM_GPUS").empty()) return std::nullopt;
-  const std::string job = ask(slurm::details_of(allocation)).value_or("");
+  const std::string job = ask_for_launch(slurm::details_of(allocation)).value_or("");
   std::set<unsigned> counts;
   for (std::string_view gres : values_in(job, "GRES")) {
     gres = gres.substr(std::min(gres.find("gpu:"), gres.size()));
@@ -127,6 +128,9 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
                                      "--unset=SLURM_MEM_PER_GPU"});
   // srun takes these for --verbose, which it refuses beside --quiet.
   arguments.insert(arguments.end(), {"--unset=SLURM_DEBUG", "--unset=SRUN_DEBUG"});
+  // It names the node that keeps the steps of the script's own allocation.
+  if (agents.allocation != variable("SLURM_JOB_ID"))
+    arguments.emplace_back("--unset=SLURM_STEPMGR");
   const std::optional<std::size_t> component = component_of(names.front(), agents);
   const std::string job = agents.allocation + (component ? fmt::format("+{}", *component) : "");
   std::ranges::move(memory_variables(job), std::back_inserter(arguments));

@@ -38,7 +38,8 @@ constexpr std::string_view options_of_script =
 
 constexpr std::string_view variables_of_identity =
     "SLURM_ARRAY_ SLURM_CONF SLURM_EXPORT_ENV SLURM_JOBID SLURM_JOB_DEPENDENCY SLURM_JOB_END_TIME "
-    "SLURM_JOB_ID SLURM_JOB_NAME SLURM_JOB_START_TIME SLURM_RESTART_COUNT SLURM_SUBMIT_ "
+    "SLURM_JOB_ID SLURM_JOB_NAME SLURM_JOB_START_TIME SLURM_RESTART_COUNT SLURM_STEPMGR "
+    "SLURM_SUBMIT_ "
     "SLURM_TASK_PID SLURM_TIME_FORMAT";
 
 bool is_among(const SubmitOption& option, std::string_view names) {
@@ -230,8 +231,8 @@ void forget_tasks_and_memory() {
 }
 
 // It has the name of a member, so that it ends with them.
-Result<std::string> submit_probe(const std::string& first, std::vector<std::string> words,
-                                 const std::string& output) {
+Result<> submit_probe(const std::string& first, std::vector<std::string> words,
+                      const std::string& output) {
   words.insert(words.begin(), "sbatch");
   words.insert(words.end(),
                {"--parsable", "--job-name=" + name_of_member(first, ""), "--time=1", "--chdir=/",
@@ -239,16 +240,18 @@ Result<std::string> submit_probe(const std::string& first, std::vector<std::stri
                 fmt::format("--wrap=exec {} keep --describe-to {}",
                             quoted_for_shell(own_executable()), quoted_for_shell(output))});
   // The user's defaults count, unless they are about the script.
-  return ask(slurm::command(words, [](std::string_view name) {
-    constexpr std::string_view of_script =
-        "SBATCH_ARRAY_INX SBATCH_CLUSTERS SBATCH_ERROR SBATCH_INPUT SBATCH_SIGNAL SBATCH_WAIT";
-    return std::ranges::count(split(of_script, " "), name) == 0;
-  }));
+  return ask(slurm::command(words,
+                            [](std::string_view name) {
+                              constexpr std::string_view of_script =
+                                  "SBATCH_ARRAY_INX SBATCH_CLUSTERS SBATCH_ERROR SBATCH_INPUT "
+                                  "SBATCH_SIGNAL SBATCH_WAIT";
+                              return std::ranges::count(split(of_script, " "), name) == 0;
+                            }))
+      .map([](const std::string&) {});
 }
 
 Result<> requeue(const std::string& allocation) {
-  const Question<> order = slurm::order({"scontrol", "requeue", slurm::job_argument(allocation)});
-  return insist([&] { return ask(order); });
+  return ask_patiently(slurm::order({"scontrol", "requeue", slurm::job_argument(allocation)}));
 }
 
 }  // namespace ferry::scheduler

@@ -54,5 +54,21 @@ TEST(RolesPlan, AWarningLeavesHalfOfAShortTimeToTheSuccessor) {
   EXPECT_EQ(time_to_warn(now, now + 1800s, 90s), now + 1710s);
 }
 
+TEST(NextWarning, RanksThatCannotLeaveGetWhatSlurmWouldSend) {
+  using enum Warned;
+  const Instant start{};
+  EndOfHolder end{start, start + 40s, true, true, false};
+  const scheduler::Warning own{"USR1", false, 30s};
+  EXPECT_EQ(next_warning(end, own, not_yet, start + 39s), not_yet);
+  end.is_refused = true;
+  EXPECT_EQ(next_warning(end, own, not_yet, start + 19s), not_yet);
+  EXPECT_EQ(next_warning(end, own, not_yet, start + 20s), as_asked);
+  EXPECT_EQ(next_warning(end, own, as_asked, start + 29s), as_asked);
+  EXPECT_EQ(next_warning(end, own, as_asked, start + 30s), with_sigterm);
+  EXPECT_EQ(next_warning(end, {}, not_yet, start + 20s), with_sigterm);
+  end.is_preempted = false;
+  EXPECT_EQ(next_warning(end, {}, not_yet, start + 39s), not_yet);
+}
+
 }  // namespace
 }  // namespace ferry::cli

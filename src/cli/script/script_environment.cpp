@@ -1,4 +1,4 @@
-#include "cli/keep/script_environment.h"
+#include "cli/script/script_environment.h"
 
 #include <unistd.h>
 

@@ -40,6 +40,10 @@ class ShapeNote {
   bool has_waited_in_vain_ = false;
 };
 
+// An MPI's launcher discards the standard error of its srun, so this may write to the job's file.
+void say_to_script(std::string_view text);
+Fd open_errors_of_script(const std::string& path);
+
 // Before a launch is planned. Gives undecided, whole or split, and decides nothing.
 Shape learn_shape();
 

@@ -1,16 +1,18 @@
-#include "cli/keep/job_shape.h"
+#include "cli/script/job_shape.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include "base/installation.h"
 #include "base/log.h"
 #include "base/spawn.h"
-#include "cli/keep/script_environment.h"
 #include "cli/launch/allocation_notes.h"
+#include "cli/script/script_environment.h"
 #include "scheduler/allocation.h"
 #include "scheduler/members.h"
+#include "scheduler/split.h"
 #include "scheduler/variables.h"
 
 namespace ferry::cli {
@@ -27,7 +29,7 @@ std::string heading(Shape shape, int starts_ago = 0) {
 }
 
 void say_that_job_is_whole(std::string_view reason) {
-  say("the job stays in one allocation, so a preemption ends it: {}", reason);
+  say_to_script("the job stays in one allocation, so a preemption ends it: " + std::string(reason));
 }
 
 // It leaves at once for a process that is nobody's child, since a script may wait for all of its
@@ -41,6 +43,19 @@ Result<> start_tender(const ShapeNote& note) {
 }
 
 }  // namespace
+
+Fd open_errors_of_script(const std::string& path) {
+  return open_file(path, O_WRONLY | O_APPEND | O_NONBLOCK).value_or(Fd());
+}
+
+void say_to_script(std::string_view text) {
+  struct stat status{};
+  if (fstat(STDERR_FILENO, &status) != 0 || !S_ISCHR(status.st_mode) || isatty(STDERR_FILENO) != 0)
+    return say("{}", text);
+  const Result<scheduler::JobFacts> job = scheduler::facts_of_job(scheduler::own_allocation());
+  const Fd file = open_errors_of_script(job ? job->error_file : "");
+  if (!write_all(file.get(), as_bytes(fmt::format("ferry: {}\n", text)))) say("{}", text);
+}
 
 Result<ShapeNote> ShapeNote::open() {
   if (!is_script_of_ferry_sbatch()) return ShapeNote();
