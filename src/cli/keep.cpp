@@ -90,7 +90,7 @@ Result<> take_resources_of_probe(const std::string& first, const scheduler::Subm
 Result<> get_nodes(const scheduler::SubmitLine& line) {
   const std::string first = scheduler::own_allocation();
   FERRY_TRY(make_private_directories(agent::ferry_home()));
-  if (const Result<> started = start_sweeper(); !started)
+  if (const Result<> started = scheduler::patiently(start_sweeper); !started)
     say("a request for a node may outlast this job: {}", started.error().message);
   setenv(scheduler::sbatch_variable, first.c_str(), 1);
   FERRY_TRY(take_resources_of_probe(first, line));

@@ -16,4 +16,7 @@ struct SiteStep {
 // None on a host that belongs to no cluster.
 Question<std::vector<SiteStep>> steps_of_all_users();
 
+// Where nodes keep their jobs' steps, that list lacks them. These users have running jobs there.
+Result<std::set<uid_t>> users_with_unlisted_steps();
+
 }  // namespace ferry::scheduler

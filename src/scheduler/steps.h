@@ -45,6 +45,9 @@ struct Steps {
 // An allocation that has ended has none.
 Question<Steps> steps_of(const std::string& allocation);
 
+// The same, but never in doubt: a step on that node of the allocation asks then. Blocks.
+Result<Steps> sure_steps_of(const std::string& allocation, const std::string& node);
+
 // A node that reboots never reports the end of its part of a step, which then stays listed for as
 // long as the allocation lasts.
 Result<bool> has_rebooted_node(const protocol::JobSpec& spec);

@@ -144,8 +144,7 @@ Result<int> keep_node(const std::string& first, std::uint32_t peers) {
         say("{}", paused.error().message);
       return;
     }
-    std::ignore = scheduler::end_allocations(roster->all_but(scheduler::own_allocation()));
-    loop.stop();
+    if (scheduler::end_allocations(roster->all_but(scheduler::own_allocation()))) loop.stop();
   };
   const auto ask = [&] {
     if (!question) question = scheduler::roster_of(first)(loop, hear);

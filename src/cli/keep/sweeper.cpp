@@ -41,10 +41,10 @@ Result<int> sweep_at_end() {
   const std::string first = scheduler::own_allocation();
   net::Loop loop;
   const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int) {
-    const Result<scheduler::Roster> roster = scheduler::read_roster(first);
+    const Result<scheduler::Roster> roster = scheduler::await_roster(first);
     if (!roster || (roster->has_first && !roster->is_ending)) return;
-    std::ignore = scheduler::end_allocations(roster->waiting());
-    loop.stop();
+    if (scheduler::patiently([&] { return scheduler::end_allocations(roster->waiting()); }))
+      loop.stop();
   });
   FERRY_TRY(write_all(STDOUT_FILENO, as_bytes("runs\n")));
   loop.run();

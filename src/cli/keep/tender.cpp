@@ -21,6 +21,16 @@ namespace ferry::cli {
 using scheduler::Member;
 using scheduler::Roster;
 
+namespace {
+
+// The next round finds an allocation that has stayed.
+void end_soon(const std::vector<std::string>& allocations) {
+  if (const Result<> ended = scheduler::end_allocations(allocations); !ended)
+    log_warning("scheduler: cannot cancel a job for a node: {}", ended.error().message);
+}
+
+}  // namespace
+
 Result<Tender> Tender::make(std::optional<scheduler::Warning> warning) {
   protocol::JobSpec spec;
   const auto nodes = FERRY_TRY(scheduler::own_nodes(std::nullopt));
@@ -45,8 +55,8 @@ void Tender::tend() {
   has_begun_ = true;
   for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
     const Result<Roster> roster = scheduler::read_roster(first_);
-    if (roster && !roster->has_first) return void(scheduler::end_allocations(roster->all_but("")));
-    if (roster && !roster->is_ending) serve(*roster);
+    if (roster && !roster->has_first && scheduler::end_allocations(roster->all_but(""))) return;
+    if (roster && roster->has_first && !roster->is_ending) serve(*roster);
   }
 }
 
@@ -87,13 +97,13 @@ void Tender::serve(const Roster& roster) {
     if (plan.requests && Clock::now() >= role.next_request) request(name, role, roster);
     // A node that was given back meanwhile may be the only one to come.
     if (plan.successor != nullptr && plan.successor->node.empty() && !role.excluded.empty() &&
-        std::exchange(role.excluded, excluded) != excluded)
-      std::ignore = scheduler::exclude_from(*plan.successor, excluded);
+        role.excluded != excluded && scheduler::exclude_from(*plan.successor, excluded))
+      role.excluded = excluded;
     if (plan.carries) carry(name, role);
     if (plan.holder != nullptr && roster.is_running_out(*plan.holder, Clock::now()))
       warn(role, *plan.holder, plan.carries);
   }
-  std::ignore = scheduler::end_allocations(needless);
+  end_soon(needless);
 }
 
 // A member would be paid for as long as it waits for ranks that cannot move.
@@ -107,9 +117,8 @@ void Tender::reap_carrier(const std::string& name, Role& role, const Roster& ros
   if (!roster.is_unsplit(name) || successor == nullptr) return;
   role.stays_in_first = true;
   say("{} stays in the script's allocation, so its preemption ends the job", name);
-  const auto steps = scheduler::ask(scheduler::steps_of(successor->allocation));
-  if (steps && steps->listed.empty() && !steps->is_in_doubt)
-    std::ignore = scheduler::end_allocations({successor->allocation});
+  const auto steps = scheduler::sure_steps_of(successor->allocation, successor->node);
+  if (steps && steps->listed.empty()) end_soon({successor->allocation});
 }
 
 void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan,
@@ -153,7 +162,7 @@ void Tender::request(const std::string& name, Role& role, const Roster& roster,
 
 void Tender::carry(const std::string& name, Role& role) {
   if (role.carrier != 0 || Clock::now() < role.next_carry) return;
-  if (!has_begun_) return void(scheduler::end_allocations({role.holder}));  // it has no files yet
+  if (!has_begun_) return end_soon({role.holder});  // it has no files yet
   role.carrier = spawn({{own_executable(), "keep", "--carry", name, "--from",
                          role.holder.empty() ? first_ : role.holder},
                         {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}})

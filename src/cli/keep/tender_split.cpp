@@ -24,7 +24,8 @@ namespace ferry::cli {
 namespace {
 
 Result<bool> has_steps_on(const std::string& first, const std::set<std::string>& nodes) {
-  const scheduler::Steps steps = FERRY_TRY(scheduler::ask_patiently(scheduler::steps_of(first)));
+  const scheduler::Steps steps = FERRY_TRY(scheduler::patiently(
+      [&] { return scheduler::sure_steps_of(first, scheduler::own_node_name()); }));
   return std::ranges::any_of(steps.listed, [&](const scheduler::Step& step) {
     return std::ranges::any_of(step.nodes, [&](const auto& node) { return nodes.contains(node); });
   });
@@ -94,7 +95,7 @@ Result<Tender> split_job(ShapeNote& note, Fd& errors) {
   errors = open_errors(facts.job.error_file);
   Tender tender = FERRY_TRY(prepare_tender(facts.script));
   FERRY_TRY(tender.check_requests());
-  FERRY_TRY(start_sweeper());
+  FERRY_TRY(scheduler::patiently(start_sweeper));
   if (plan.way == SplitPlan::Way::in_place) {
     FERRY_TRY(note.write(Shape::splitting, terms));
     FERRY_TRY(tender.split());

@@ -254,6 +254,11 @@ Result<int> show_site_status(bool json) {
   const auto listed = steps.value_or(std::vector<scheduler::SiteStep>());
   Homes homes;
   for (const scheduler::SiteStep& step : listed) homes.emplace(step.user, "");
+  if (steps) {
+    const auto users = scheduler::users_with_unlisted_steps();
+    if (!users) jobs.add_failure("Slurm does not list its jobs: " + users.error().message);
+    for (const uid_t user : users.value_or(std::set<uid_t>())) homes.emplace(user, "");
+  }
   add_homes_of_processes(homes);
   for (const auto& [user, answer] : ask_users(std::move(homes))) jobs.add_answer(user, answer);
   for (const scheduler::SiteStep& step : listed) jobs.add_if_unknown(step);

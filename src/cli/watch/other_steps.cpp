@@ -25,8 +25,8 @@ bool has_left(const Result<agent::Response>& answer) {
 Result<std::set<std::string>> find_nodes_in_use(const std::string& allocation,
                                                 const std::set<std::string>& nodes,
                                                 const std::string& own_step) {
-  const scheduler::Steps steps = FERRY_TRY(scheduler::ask(scheduler::steps_of(allocation)));
-  if (steps.is_in_doubt) return fail("the node that manages the allocation's steps lists none");
+  if (nodes.empty()) return nodes;
+  const scheduler::Steps steps = FERRY_TRY(scheduler::sure_steps_of(allocation, *nodes.begin()));
   const std::vector<agent::Contact> jobs = agent::read_contacts();
   net::Loop loop;
   std::set<std::string> in_use;

@@ -5,6 +5,28 @@
 
 namespace ferry::scheduler {
 
+namespace {
+
+bool has_no_slurm(const Error& error) {
+  return lacks_commands(error) ||
+         error.message.find("establish a configuration source") != std::string::npos;
+}
+
+}  // namespace
+
+Result<std::set<uid_t>> users_with_unlisted_steps() {
+  std::set<uid_t> users;
+  const Result<std::string> settings = ask(slurm::command({"scontrol", "show", "config"}));
+  if (!settings && has_no_slurm(settings.error())) return users;
+  if (FERRY_TRY(settings).find("enable_stepmgr") == std::string::npos) return users;
+  const std::string jobs = FERRY_TRY(ask(slurm::command(
+      {"squeue", "--all", "--noheader", "--states=RUNNING,SUSPENDED", "--format=%A %U"})));
+  for (const auto& words : slurm::rows_of_jobs(jobs)) {
+    if (const auto user = parse_number<uid_t>(words.back())) users.insert(*user);
+  }
+  return users;
+}
+
 Question<std::vector<SiteStep>> steps_of_all_users() {
   const auto parse = [](std::string_view output) {
     std::vector<SiteStep> steps;
@@ -24,11 +46,8 @@ Question<std::vector<SiteStep>> steps_of_all_users() {
       slurm::command({"squeue", "--all", "--noheader", "--steps", "--format=%i %U %N %j"});
   return [=](net::Loop& loop, Hear<std::vector<SiteStep>> hear) {
     return squeue(loop, [parse, hear = std::move(hear)](const Result<std::string>& answer) {
-      const bool has_no_slurm =
-          !answer &&
-          (lacks_commands(answer.error()) ||
-           answer.error().message.find("establish a configuration source") != std::string::npos);
-      has_no_slurm ? hear({}) : hear(answer.map(parse));
+      if (!answer && has_no_slurm(answer.error())) return hear({});
+      hear(answer.map(parse));
     });
   };
 }

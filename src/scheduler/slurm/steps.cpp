@@ -90,6 +90,21 @@ Question<Steps> steps_of(const std::string& allocation) {
   });
 }
 
+// A list that has the step which asks is the step manager's own.
+Result<Steps> sure_steps_of(const std::string& allocation, const std::string& node) {
+  Steps steps = FERRY_TRY(ask(steps_of(allocation)));
+  if (!steps.is_in_doubt) return steps;
+  const protocol::AgentOptions own{.allocation = allocation, .step_name = "ferry-steps"};
+  const StepCommand step =
+      step_command(std::array{node}, own,
+                   {"scontrol", "--oneliner", "show", "step", slurm::job_argument(allocation)});
+  steps = parse_managed_steps(FERRY_TRY(ask(output_of(step.arguments))));
+  if (std::erase_if(steps.listed, [&](const Step& each) { return each.name == own.step_name; }) ==
+      0)
+    return fail("the node that manages the allocation's steps lists none");
+  return steps;
+}
+
 Result<bool> has_rebooted_node(const protocol::JobSpec& spec) {
   std::vector<std::string> names;
   names.reserve(spec.nodes.size());

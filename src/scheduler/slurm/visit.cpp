@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/log.h"
 #include "base/text.h"
 #include "scheduler/slurm/commands.h"
 
@@ -26,7 +27,9 @@ Result<Visit> Visit::begin(const std::string& node) {
 Visit::Visit(Visit&& other) noexcept : allocation_(std::exchange(other.allocation_, "")) {}
 
 Visit::~Visit() {
-  if (!allocation_.empty()) std::ignore = ask(slurm::order({"scancel", allocation_}));
+  if (allocation_.empty()) return;
+  if (const Result<> ended = ask_patiently(slurm::order({"scancel", allocation_})); !ended)
+    say("Slurm's job {} stays until its time limit: {}", allocation_, ended.error().message);
 }
 
 }  // namespace ferry::scheduler
