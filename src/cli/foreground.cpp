@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
+#include "cli/launch/released_hosts.h"
 #include "net/worker.h"
 
 namespace ferry::cli {

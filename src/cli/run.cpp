@@ -406,7 +406,6 @@ Result<int> try_launch(const RunArguments& options, Plan plan, const LogOptions&
       options.job.dialect == Dialect::open_mpi_4 || options.job.dialect == Dialect::open_mpi_5;
   FERRY_TRY(mpi::set_up_environments(spec, is_open_mpis));
   FERRY_TRY(catch_up_and_check(spec));
-  FERRY_TRY(check_released_hosts(spec));
   FERRY_TRY(clear_gone_machines(spec));
   if (spec.agents.launcher != protocol::Launcher::stand_in)
     spec.records = agent::home::read_known_records();

@@ -46,6 +46,9 @@ constexpr Duration borrow_view_interval = 1s;
 // The bounds of the delay between two questions for a machine. It grows with the wait.
 constexpr Duration borrow_retry_min = 500ms;
 constexpr Duration borrow_retry_max = 30s;
+// How long --borrow-command may run before it is killed and run again. A cloud's machine boots in
+// less.
+constexpr Duration borrow_command = 15min;
 // How long a borrowed machine waits for the job to answer. It is less than offer_wait.
 constexpr Duration join_patience = 30s;
 // How long a node stays drained before it is given back. Its drain's command ends meanwhile.

@@ -31,7 +31,7 @@ Result<Tender> Tender::make(std::optional<scheduler::Warning> warning) {
   tender.warning_ = std::move(warning);
   for (const protocol::NodeSpec& node : spec.nodes)
     tender.roles_[node.name].cpus = node.allocated_cpus;
-  tender.locks_.emplace(tender.first_);
+  tender.locks_.emplace(tender.first_).mark_tender();
   return tender;
 }
 

@@ -5,7 +5,6 @@
 //   away NODE HOST PORT JOB    it was drained, and files have left it
 //   heir NODE HEIR             those have all got their names on HEIR
 //   moved NODE HEIR DIRECTORY  a job from that working directory has begun on HEIR in its place
-//   released NODE HEIR SCRIPT LINE  --release-command has got it; LINE is a digest of the hosts
 //   back NODE                  a job has had it since
 #include "cli/launch/drained_nodes.h"
 
@@ -14,7 +13,6 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "agent/contact.h"
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/text.h"
@@ -25,7 +23,6 @@
 #include "image/proc.h"
 #include "net/callee_state.h"
 #include "net/socket.h"
-#include "protocol/borrow/roles.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 #include "scheduler/steps.h"
@@ -54,23 +51,6 @@ std::string identify_process(pid_t pid) {
   const auto fields = split(std::string_view(stat).substr(stat.rfind(')') + 1), " ");
   constexpr std::size_t start_time = 19;
   return fmt::format("{}.{}", pid, fields.size() > start_time ? fields[start_time] : "");
-}
-
-// The commands of one script share an allocation, a session or a parent.
-std::string own_script() {
-  if (scheduler::in_allocation()) return scheduler::own_allocation();
-  return identify_process(getsid(0)) + "," + identify_process(getppid());
-}
-
-bool is_own_script(std::string_view script) {
-  const std::string own = own_script();
-  const auto marks = split(script, ",");
-  return std::ranges::find_first_of(marks, split(own, ",")) != marks.end();
-}
-
-std::string own_directory_digest() {
-  std::error_code error;
-  return std::to_string(hash_value(std::filesystem::current_path(error)));
 }
 
 std::string record_name(const protocol::AgentOptions& agents) {
@@ -180,14 +160,6 @@ bool have_files_left(const protocol::NodeSpec& node, const protocol::home::Store
   });
 }
 
-// A line with other hosts is a new choice of the script's.
-std::string digest_of_first_hosts(const protocol::JobSpec& spec) {
-  std::string text = own_directory_digest();
-  for (const NodeId node : std::set(spec.first_nodes.begin(), spec.first_nodes.end()))
-    text += " " + protocol::borrow::first_machine_of(spec.nodes[node]);
-  return std::to_string(std::hash<std::string>()(text));
-}
-
 // The slots belong to the place.
 void exchange_hosts(std::vector<Host>& list, Host one, Host other) {
   for (Host& host : list) {
@@ -199,6 +171,22 @@ void exchange_hosts(std::vector<Host>& list, Host one, Host other) {
 }
 
 }  // namespace
+
+std::string own_script() {
+  if (scheduler::in_allocation()) return scheduler::own_allocation();
+  return identify_process(getsid(0)) + "," + identify_process(getppid());
+}
+
+bool is_own_script(std::string_view script) {
+  const std::string own = own_script();
+  const auto marks = split(script, ",");
+  return std::ranges::find_first_of(marks, split(own, ",")) != marks.end();
+}
+
+std::string own_directory_digest() {
+  std::error_code error;
+  return std::to_string(hash_value(std::filesystem::current_path(error)));
+}
 
 void DrainedNodes::add(const protocol::history::Event& event) {
   using Kind = protocol::history::Note::Kind;
@@ -267,38 +255,6 @@ void DrainedNodes::record_empty_nodes(const protocol::JobSpec& spec,
     lines += fmt::format("at {} {} {}\n", name, address.host, address.port);
   }
   append_drains(record_name(spec.agents), lines);
-}
-
-void note_released_hosts(const protocol::JobSpec& spec) {
-  if (spec.rejoin_config.release_command.empty() || spec.agents.launcher == Launcher::stand_in)
-    return;
-  std::string lines;
-  for (const NodeId node : std::set(spec.first_nodes.begin(), spec.first_nodes.end())) {
-    const std::string& first = protocol::borrow::first_machine_of(spec.nodes[node]);
-    const auto home = protocol::borrow::home_of(spec, spec.nodes[node].role);
-    const std::string heir = home ? spec.nodes[*home].name : "-";
-    if (heir != first)
-      lines += fmt::format("released {} {} {} {}\n", first, heir, own_script(),
-                           digest_of_first_hosts(spec));
-  }
-  append_drains(no_allocation, lines);
-}
-
-Result<> check_released_hosts(const protocol::JobSpec& spec) {
-  if (spec.agents.launcher == Launcher::stand_in || spec.agents.launcher == Launcher::slurm)
-    return {};
-  const std::string text = read_allocation_note(no_allocation, "drained");
-  for (const std::string_view line : split(text, "\n")) {
-    const auto words = split(line, " ");
-    if (words.size() != 5 || words[0] != "released" || words[4] != digest_of_first_hosts(spec) ||
-        !is_own_script(words[3]))
-      continue;
-    return fail(
-        "an earlier job with these hosts has released {}, so it may be somebody else's, and lacks "
-        "the newest local files. Name {} in its place, or remove {}/drained-nodes",
-        words[1], words[2] == "-" ? "the host that has got them" : words[2], agent::ferry_home());
-  }
-  return {};
 }
 
 void note_heirs_of_drained(const protocol::AgentOptions& agents,

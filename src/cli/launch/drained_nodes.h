@@ -7,6 +7,11 @@
 
 namespace ferry::cli {
 
+// The commands of one script share an allocation, a session or a parent.
+std::string own_script();
+bool is_own_script(std::string_view script);
+std::string own_directory_digest();
+
 // Follows a job's events, for the record that its end leaves.
 class DrainedNodes {
  public:
@@ -23,11 +28,6 @@ class DrainedNodes {
   std::set<NodeId> drained_;
   std::map<Rank, std::pair<Epoch, NodeId>> moved_;  // where each rank has last arrived
 };
-
-// At a job's end, and before a launch: the same script must not run the same line on a host that
-// has gone to --release-command.
-void note_released_hosts(const protocol::JobSpec& spec);
-Result<> check_released_hosts(const protocol::JobSpec& spec);
 
 // After files have got their names on other nodes.
 void note_heirs_of_drained(const protocol::AgentOptions& agents,

@@ -17,6 +17,7 @@
 #include "cli/launch/host_names.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/places.h"
+#include "cli/launch/released_hosts.h"
 #include "scheduler/allocation.h"
 #include "scheduler/granted_nodes.h"
 #include "scheduler/queue.h"
@@ -399,8 +400,10 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
   for (Host& host : nodes.hosts) host.slots = host.slots ? host.slots : options.slots;
   nodes.spares = FERRY_TRY(count_spares(options, nodes.hosts.size()));
   if (!gone.empty()) FERRY_TRY(replace_gone_nodes(nodes, places, gone, excluded));
-  if (rank_file.empty() && (nodes.launcher == Launcher::ssh || nodes.launcher == Launcher::none))
+  if (rank_file.empty() && (nodes.launcher == Launcher::ssh || nodes.launcher == Launcher::none)) {
+    FERRY_TRY(follow_released_hosts(nodes));
     avoid_drained_hosts(nodes);
+  }
   const std::uint32_t tasks =
       count_tasks(left_out) +
       count_tasks(std::span(nodes.hosts).first(nodes.hosts.size() - nodes.spares));

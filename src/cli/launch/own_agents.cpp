@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "agent/request.h"
+#include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/job.h"
 #include "scheduler/steps.h"
@@ -14,6 +15,7 @@ namespace {
 
 // Bounds this process's children and descriptors, and what a login server has to take at once.
 constexpr std::size_t at_once_max = 64;
+constexpr int companion_restarts_max = 10;
 
 }  // namespace
 
@@ -88,8 +90,9 @@ void OwnAgents::leave_steps() {
 
 Result<> OwnAgents::accompany(std::vector<std::string> arguments) {
   const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
+  companion_.arguments = std::move(arguments);
   const pid_t pid = FERRY_TRY(
-      spawn({std::move(arguments), {nothing.get(), nothing.get(), log_.write_end.get()}}));
+      spawn({companion_.arguments, {nothing.get(), nothing.get(), log_.write_end.get()}}));
   children_.emplace(pid, &companion_);
   return {};
 }
@@ -99,14 +102,28 @@ void OwnAgents::on_death(std::function<void(NodeId)> handle) {
   reap();
 }
 
+void OwnAgents::restart_companion() {
+  const Result<> started = ++companion_restarts_ > companion_restarts_max
+                               ? fail("it has died {} times", companion_restarts_)
+                               : accompany(companion_.arguments);
+  if (started) return say("`ferry watch` has died, and runs again");
+  say("without `ferry watch`, no node is borrowed, brought back or drained for Slurm: {}",
+      started.error().message);
+}
+
 void OwnAgents::reap() {
-  std::erase_if(children_, [this](const auto& child) {
+  bool has_companion_died = false;
+  std::erase_if(children_, [&](const auto& child) {
     const auto& [pid, command] = child;
-    if (waitpid(pid, nullptr, WNOHANG) == 0) return false;
+    int status = 0;
+    if (waitpid(pid, &status, WNOHANG) == 0) return false;
+    has_companion_died |=
+        command == &companion_ && WIFSIGNALED(status) && WTERMSIG(status) != SIGTERM;
     if (command->kind == AgentCommand::Kind::agent) dead_.push_back(command->nodes.front());
     return true;
   });
   if (on_death_) {
+    if (has_companion_died) restart_companion();
     for (const NodeId node : std::exchange(dead_, {})) on_death_(node);
   }
   finish_if_all_gone();

@@ -24,7 +24,7 @@ class OwnAgents {
   void leave_steps();
 
   // Runs a program beside the agents. Its messages are relayed like theirs, and await_exit() sends
-  // it SIGTERM.
+  // it SIGTERM. It is started again if it dies while the job runs.
   Result<> accompany(std::vector<std::string> arguments);
 
   // Reports the death of an agent that is a child of this process, even if it has already died.
@@ -44,6 +44,7 @@ class OwnAgents {
   void finish_starting(Result<> outcome);
   void dismiss_now(JobId job, net::Task done);
   void dismiss_more(JobId job);
+  void restart_companion();
   void reap();
   void kill_children();
   void signal_children(int number);
@@ -54,6 +55,7 @@ class OwnAgents {
   std::vector<protocol::NodeSpec>& nodes_;
   net::Key root_key_;
   AgentCommand companion_{AgentCommand::Kind::supervisor};
+  int companion_restarts_ = 0;
   std::size_t commands_run_ = 0;
   std::map<std::size_t, AgentStart> starting_;
   std::map<pid_t, const AgentCommand*> children_;

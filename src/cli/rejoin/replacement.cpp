@@ -71,16 +71,21 @@ Result<> ask_root(const Contact& contact, const protocol::ledger::Replacement& r
   return fail("cannot replace {}: {}", contact.nodes[replacement.node].name, declined->reason);
 }
 
-// An order whose answer was lost may have been carried out.
+// An order whose answer was lost may have been carried out. Its time tells it from another's.
+Result<> order_change(const Contact& contact, const protocol::ledger::Replacement& replacement) {
+  const Result<> changed = ask_root(contact, replacement);
+  if (changed) return {};
+  const Result<protocol::JobSpec> spec = fetch_spec(contact);
+  if (!spec) return changed;
+  const auto& now = spec->nodes.at(replacement.node).former;
+  const auto& ordered = replacement.machine.former;
+  return now.size() >= ordered.size() && now[ordered.size() - 1].until == ordered.back().until
+             ? Result<>()
+             : changed;
+}
+
 Result<> enter_borrowed(const Contact& contact, const protocol::ledger::Replacement& replacement) {
-  return despite_silence(contact, [&]() -> Result<> {
-    const Result<> entered = ask_root(contact, replacement);
-    if (entered) return {};
-    const NodeSpec now = FERRY_TRY(fetch_spec(contact)).nodes.at(replacement.node);
-    const bool has_place = now.generation() == replacement.machine.generation() &&
-                           now.name == replacement.machine.name;
-    return has_place ? Result<>() : entered;
-  });
+  return despite_silence(contact, [&] { return order_change(contact, replacement); });
 }
 
 }  // namespace
@@ -121,7 +126,7 @@ Result<protocol::JobSpec> plan_replacement(const Contact& contact, protocol::Job
 }
 
 Result<> vacate_place(const Contact& contact, NodeId node, NodeSpec machine) {
-  return ask_root(contact, {node, protocol::borrow::vacated(std::move(machine), unix_time())});
+  return order_change(contact, {node, protocol::borrow::vacated(std::move(machine), unix_time())});
 }
 
 std::optional<NodeId> find_earlier_success(const Contact& contact, const std::string& old,

@@ -73,6 +73,14 @@ bool RoleLocks::has_launcher(JobId run) const {
   return is_locked(std::to_string(run));
 }
 
+void RoleLocks::mark_tender() const {
+  try_lock("the tender", F_RDLCK);
+}
+
+bool RoleLocks::has_tender() const {
+  return is_locked("the tender");
+}
+
 const std::string& role_of(const protocol::NodeSpec& node) {
   return node.role.empty() ? node.name : node.role;
 }

@@ -28,6 +28,10 @@ class RoleLocks {
   bool is_free(const std::string& role) const;
   bool has_launcher(JobId run) const;
 
+  // Likewise the process that keeps a machine for each role between runs.
+  void mark_tender() const;
+  bool has_tender() const;
+
  private:
   bool try_lock(const std::string& name, short kind) const;
   bool is_locked(const std::string& name) const;

@@ -244,6 +244,9 @@ Result<bool> HeldSeats::hold(const protocol::JobSpec& spec) {
   while (!locks_->try_to_share(roles_)) std::this_thread::sleep_for(timeouts::rejoin_poll_interval);
   locks_->mark_use(spec.id, with_ranks_);
   if (!is_split() && !config.borrows) return true;
+  if (is_split() && !locks_->has_tender())
+    say("`ferry keep --tend` has died, so a node that Slurm takes between two runs now ends the "
+        "job");
   const RoleRecord record = FERRY_TRY(read_role_record(first_));
   if (is_split() || record.has_moves(first_)) {
     const Result<ScriptFiles> script = read_patiently(first_);

@@ -40,7 +40,7 @@ void Borrowing::perform_soon() {
 
 void Borrowing::perform(const borrow::Ask& ask) {
   lender_->ask(ask, [this, role = ask.role](const Result<Lender::Loan>& loan) {
-    if (loan) offers_[role] = *loan;
+    if (loan) offers_[role] = {*loan};
     loan ? borrower_.on_offer(role)
          : borrower_.on_refusal(role, loan.error().message, Clock::now());
     perform_soon();
@@ -48,21 +48,35 @@ void Borrowing::perform(const borrow::Ask& ask) {
 }
 
 // A machine that has got the place stays the job's, even if its agent has then failed. It is given
-// back like any node that is lost.
+// back like any node that is lost. A command may also name a host that the job has already.
+void Borrowing::release_unless_joined(const std::string& role, const Offer& offer) {
+  const auto& [loan, place] = offer;
+  const bool has_place = place && spec_.nodes[place->first].generation() != place->second;
+  const bool is_own = std::ranges::count(spec_.nodes, loan.machine, &protocol::NodeSpec::name) > 0;
+  if (!has_place && !(is_own && loan.allocation.empty())) lender_->release(loan, false, role);
+}
+
+// Such a machine may have got its place, and so the files of a role, in the job's last moment.
+void Borrowing::finish() {
+  for (const auto& [role, offer] : offers_) {
+    if (offer.loan.allocation.empty())
+      say("{} was borrowed as the job ended, and is not released", offer.loan.machine);
+  }
+  lender_->finish();
+}
+
 void Borrowing::perform(const borrow::Join& join) {
-  const Lender::Loan loan = offers_.at(join.role);
-  const Generation before = spec_.nodes[join.place].generation();
+  const Lender::Loan loan = offers_.at(join.role).loan;
+  offers_.at(join.role).place = {join.place, spec_.nodes[join.place].generation()};
   const auto hear = [=, this](const Result<std::string>& output) {
     on_change_();
     if (output) {
+      offers_.erase(join.role);
       say("borrowed {} in place of {}", loan.machine, join.name);
       lender_->note_joined(loan, join.role);
       return borrower_.on_joined(join.role, Clock::now());
     }
-    const bool is_own =
-        std::ranges::count(spec_.nodes, loan.machine, &protocol::NodeSpec::name) > 0;
-    if (spec_.nodes[join.place].generation() == before && !(is_own && loan.allocation.empty()))
-      lender_->release(loan, false, join.role);
+    release_unless_joined(join.role, offers_.extract(join.role).mapped());
     const std::vector<std::string_view> lines = split(output.error().message, "\n");
     std::string_view why = lines.empty() ? "" : lines.back();
     if (why.starts_with("ferry: ")) why.remove_prefix(why.find(' ') + 1);

@@ -15,9 +15,15 @@ class Borrowing {
             std::unique_ptr<Lender> lender, net::Task on_change);
 
   void on_view(std::span<const protocol::NodeView> views);
-  void finish() { lender_->finish(); }
+  void finish();
 
  private:
+  struct Offer {
+    Lender::Loan loan;
+    std::optional<std::pair<NodeId, Generation>> place;  // as it was before the join
+  };
+
+  void release_unless_joined(const std::string& role, const Offer& offer);
   void perform_soon();
   void perform(const protocol::borrow::Ask& ask);
   void perform(const protocol::borrow::Withdraw& withdraw) { lender_->withdraw(withdraw.role); }
@@ -35,7 +41,7 @@ class Borrowing {
   std::unique_ptr<Lender> lender_;
   net::Task on_change_;
   protocol::borrow::Borrower borrower_;
-  std::map<std::string, Lender::Loan> offers_;  // the last for each role
+  std::map<std::string, Offer> offers_;  // by role, until the join has ended
   std::set<NodeId> in_touch_;
   std::map<NodeId, net::Pending> dismissals_;
   std::map<NodeId, std::string> why_kept_;  // as last said

@@ -1,6 +1,7 @@
 #include "agent/contact.h"
 #include "base/log.h"
 #include "base/text.h"
+#include "base/timeouts/rejoin.h"
 #include "cli/watch/lender.h"
 
 namespace ferry::cli {
@@ -18,8 +19,23 @@ class CommandLender : public Lender {
     const std::string script = fmt::format(
         R"(host=$(/bin/sh -c "$0") || {{ status=$?; echo "$host"; exit $status; }}; echo "{}$host")",
         answer_mark);
-    programs_.run(shell(wish.name, {script, spec_.rejoin_config.borrow_command}),
-                  [done](const Result<std::string>& output) { done(read_answer(output)); });
+    Request& request = requests_.try_emplace(wish.role, loop_).first->second;
+    request.node = wish.name;
+    const auto end = [this, role = wish.role, done](const Result<Loan>& answer) {
+      requests_.at(role).timer.after(0s, [=, this] {
+        const auto hear = done;
+        const Result<Loan> loan = answer;
+        requests_.erase(std::string(role));
+        hear(loan);
+      });
+    };
+    request.program =
+        scheduler::output_of(shell(wish.name, {script, spec_.rejoin_config.borrow_command}))(
+            loop_, [end](const Result<std::string>& output) { end(read_answer(output)); });
+    request.timer.after(timeouts::borrow_command, [end, &request] {
+      say_it_is_cut_off(request);
+      end(fail("--borrow-command has not ended in {:g} s", to_seconds(timeouts::borrow_command)));
+    });
   }
 
   bool may_release(NodeId) const override { return !spec_.rejoin_config.release_command.empty(); }
@@ -36,11 +52,25 @@ class CommandLender : public Lender {
   }
 
   void finish() override {
+    for (const auto& [role, request] : requests_) say_it_is_cut_off(request);
+    requests_.clear();
     is_finishing_ = true;
     while (releases_ > 0) loop_.run();
   }
 
  private:
+  struct Request {
+    explicit Request(net::Loop& loop) : timer(loop) {}
+
+    std::string node;
+    net::Pending program;
+    net::Timer timer;
+  };
+
+  static void say_it_is_cut_off(const Request& request) {
+    say("--borrow-command for {} is killed; release any machine that it has started", request.node);
+  }
+
   static Result<Loan> read_answer(const Result<std::string>& output) {
     if (!output) {
       const std::vector<std::string_view> lines = split(output.error().message, "\n");
@@ -61,7 +91,8 @@ class CommandLender : public Lender {
 
   net::Loop& loop_;
   const protocol::JobSpec& spec_;
-  std::size_t releases_ = 0;  // that run
+  std::map<std::string, Request> requests_;  // by role
+  std::size_t releases_ = 0;                 // that run
   bool is_finishing_ = false;
   Programs programs_;
 };

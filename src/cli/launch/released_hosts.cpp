@@ -1,0 +1,106 @@
+// The record is a log, with a line for each job that has released a host:
+//   SCRIPT DIRECTORY, and for each host of its launch HOST SUCCESSOR USER@ADDRESS PORT
+// A host that has stayed is its own successor, and one that has gone without any has "-".
+#include "cli/launch/released_hosts.h"
+
+#include "agent/contact.h"
+#include "base/log.h"
+#include "base/text.h"
+#include "cli/launch/allocation_notes.h"
+#include "cli/launch/drained_nodes.h"
+#include "protocol/borrow/roles.h"
+
+namespace ferry::cli {
+namespace {
+
+constexpr const char* released_note = "released";
+constexpr const char* no_successor = "-";
+constexpr std::size_t words_for_host = 4;
+
+using Successors = std::map<std::string, Host>;
+
+Successors parse_successors(std::span<const std::string_view> words) {
+  Successors successors;
+  for (; words.size() >= words_for_host; words = words.subspan(words_for_host)) {
+    const std::size_t at = words[2].rfind('@');
+    successors[std::string(words[0])] = {
+        std::string(words[1]),
+        std::string(words[2].substr(0, at)),
+        {std::string(words[2].substr(at + 1)), parse_number<std::uint16_t>(words[3]).value_or(0)}};
+  }
+  return successors;
+}
+
+// A line that lacks one of the hosts, or has a new one already, is the script's own choice.
+bool is_same_line(const std::vector<Host>& hosts, const Successors& successors) {
+  const auto is_listed = [&](const std::string& name) {
+    return std::ranges::count(hosts, name, &Host::name) > 0;
+  };
+  return std::ranges::all_of(successors, [&](const auto& each) {
+    const std::string& successor = each.second.name;
+    return is_listed(each.first) && (successors.contains(successor) || !is_listed(successor));
+  });
+}
+
+// The slots belong to the place.
+void substitute(std::vector<Host>& hosts, const Successors& successors) {
+  for (Host& host : hosts) {
+    if (!successors.contains(host.name) || successors.at(host.name).name == host.name) continue;
+    const Host& successor = successors.at(host.name);
+    std::tie(host.name, host.user, host.address) =
+        std::tie(successor.name, successor.user, successor.address);
+  }
+}
+
+}  // namespace
+
+// Only a standing agent keeps its port.
+void note_released_hosts(const protocol::JobSpec& spec) {
+  const Launcher launcher = spec.agents.launcher;
+  if (spec.rejoin_config.release_command.empty() || launcher == Launcher::stand_in ||
+      spec.count_replacements() == 0)
+    return;
+  std::string line = fmt::format("{} {}", own_script(), own_directory_digest());
+  for (const protocol::NodeSpec& place : spec.nodes) {
+    const std::string& first = protocol::borrow::first_machine_of(place);
+    if (first.empty()) continue;
+    const std::optional<NodeId> home = protocol::borrow::home_of(spec, first);
+    const protocol::NodeSpec now = home ? spec.nodes[*home] : protocol::NodeSpec{no_successor};
+    line += fmt::format(" {} {} {}@{} {}", first, now.name, now.user, now.address.host,
+                        launcher == Launcher::none ? now.address.port : 0);
+  }
+  if (const Result<> noted = append_allocation_note("", released_note, line + "\n"); !noted)
+    say("a later job may start on a released host: {}", noted.error().message);
+}
+
+Result<> follow_released_hosts(Nodes& nodes) {
+  const std::string text = read_allocation_note("", released_note);
+  const std::string cure = fmt::format(
+      "to use the list of hosts as it is written, remove {}/released-nodes", agent::ferry_home());
+  const std::vector<Host> written = nodes.hosts;
+  for (const std::string_view line : split(text, "\n")) {
+    const std::vector<std::string_view> words = split(line, " ");
+    if (words.size() < 2 || !is_own_script(words[0]) || words[1] != own_directory_digest())
+      continue;
+    const Successors successors = parse_successors(std::span(words).subspan(2));
+    if (!is_same_line(nodes.hosts, successors)) continue;
+    substitute(nodes.hosts, successors);
+    for (std::vector<Host>& own : nodes.of_parts) substitute(own, successors);
+  }
+  for (std::size_t index = 0; index < written.size() - nodes.spares; ++index) {
+    const std::string& name = written[index].name;
+    if (nodes.hosts[index].name == no_successor)
+      return fail(
+          "an earlier job has released {}, and no host has taken its place; name another, or {}",
+          name, cure);
+    if (nodes.hosts[index].name != name)
+      say("{} has the place and the local files of {}, which an earlier job has released; {}",
+          nodes.hosts[index].name, name, cure);
+  }
+  const auto is_gone = [](const Host& spare) { return spare.name == no_successor; };
+  nodes.spares -= std::erase_if(nodes.hosts, is_gone);
+  for (std::vector<Host>& own : nodes.of_parts) std::erase_if(own, is_gone);
+  return {};
+}
+
+}  // namespace ferry::cli
