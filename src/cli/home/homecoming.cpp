@@ -123,6 +123,7 @@ CallSetting Homecoming::setting(const StoreTable& stores) const {
 int Homecoming::finish(int job_status) {
   using image::local::in_time;
   record_timer_.cancel();
+  record_end_of_run(spec_);
   note_reports();
   log_->flush();
   if (agent::home::needs_launch_note(spec_)) {

@@ -6,6 +6,8 @@
 
 namespace ferry::cli {
 
+void record_end_of_run(const protocol::JobSpec& spec);
+
 // Another run may have given a machine up, of which this run has not yet heard.
 protocol::JobSpec without_gone_machines(protocol::JobSpec spec,
                                         const protocol::home::StoreTable& stores);

@@ -4,15 +4,12 @@
 #include <vector>
 
 #include "base/result.h"
-#include "protocol/ids.h"
+#include "protocol/borrow/role_rules.h"
 
 namespace ferry::cli {
 
-struct OwedStore {
-  JobId run = 0;
-  std::string run_name;
-  std::string first_node;
-};
+using protocol::borrow::OwedStore;
+
 Result<std::vector<OwedStore>> read_owed_stores(const std::string& allocation);  // blocks
 
 }  // namespace ferry::cli

@@ -25,6 +25,15 @@ Result<> add_to_role_record(const std::string& first, const std::string& lines) 
   return fail("cannot record where the script's local files are: {}", added.error().message);
 }
 
+Result<> update_role_record(const std::string& first, const std::set<std::string>& roles,
+                            const DescribeRole& describe) {
+  const std::vector<OwedStore> owed = FERRY_TRY(read_owed_stores(first));
+  const RoleRecord record = FERRY_TRY(read_role_record(first));
+  std::string lines;
+  for (const std::string& name : roles) lines += describe(name, {name, record, owed});
+  return add_to_role_record(first, lines);
+}
+
 protocol::borrow::Holder holder_on(const protocol::JobSpec& spec, const protocol::NodeSpec& node) {
   return {node.allocation.empty() ? spec.agents.allocation : node.allocation, node.name};
 }
@@ -45,24 +54,24 @@ Result<ScriptFiles> ScriptFiles::read(const std::string& first) {
 // A node that is still in the first allocation gets its files back, whatever was recorded before a
 // shrink that has failed.
 ScriptFiles::Role ScriptFiles::role(const std::string& name) const {
-  using State = protocol::borrow::RoleFiles::State;
-  Role role{record_.files_of(name)};
   if (roster_.first.contains(name)) {
-    return {.files = {State::named, {first_, name}, role.files.has_changed},
+    return {.files = {.state = protocol::borrow::RoleFiles::State::named,
+                      .holder = {first_, name},
+                      .has_changed = record_.files_of(name).has_changed},
+            .may_have_names = true,
             .start = Start::on_holder};
   }
+  const protocol::borrow::Role judge = rules(name);
+  Role role{judge.files(), judge.may_have_names()};
   const scheduler::Member* held = roster_.find(role.files.holder.allocation);
-  for (const OwedStore& store : owed_) {
-    const bool is_from_gone = held == nullptr && store.first_node == role.files.holder.machine;
-    if (role.stores == Stores::of_live_run ||
-        !(is_from_gone || record_.has_left(name, store.first_node, store.run)))
-      continue;
+  for (const OwedStore& store : judge.stores_away(held != nullptr)) {
+    if (role.stores == Stores::of_live_run) break;
     const bool lives =
         RoleLocks(first_).has_launcher(store.run) || job_answers(agent::format_job_id(store.run));
     role.stores = lives ? Stores::of_live_run : Stores::of_ended_run;
     role.run = store.run_name;
   }
-  role.start = judge_start(role.files, held != nullptr, role.stores);
+  role.start = judge.judge_start(held != nullptr, role.stores);
   role.member = held != nullptr ? held : roster_.holder_of(name);
   return role;
 }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "cli/launch/owed_stores.h"
-#include "protocol/borrow/role_record.h"
 #include "scheduler/members.h"
 
 namespace ferry::cli {
@@ -13,12 +12,18 @@ using protocol::borrow::RoleRecord;
 Result<RoleRecord> read_role_record(const std::string& first);
 Result<> add_to_role_record(const std::string& first, const std::string& lines);
 
+// Adds the lines that `describe` gives for these roles.
+using DescribeRole = std::function<std::string(const std::string&, const protocol::borrow::Role&)>;
+Result<> update_role_record(const std::string& first, const std::set<std::string>& roles,
+                            const DescribeRole& describe);
+
 protocol::borrow::Holder holder_on(const protocol::JobSpec& spec, const protocol::NodeSpec& node);
 
 class ScriptFiles {
  public:
   struct Role {
     protocol::borrow::RoleFiles files;
+    bool may_have_names = false;
     protocol::borrow::Stores stores = protocol::borrow::Stores::none;
     protocol::borrow::Start start = protocol::borrow::Start::on_any_machine;
     std::string run;                            // the name of one that has such a store
@@ -27,8 +32,9 @@ class ScriptFiles {
 
   static Result<ScriptFiles> read(const std::string& first);
 
-  // It points into this object.
+  // These point into this object.
   Role role(const std::string& name) const;
+  protocol::borrow::Role rules(const std::string& name) const { return {name, record_, owed_}; }
   const RoleRecord& record() const { return record_; }
   const scheduler::Roster& roster() const { return roster_; }
 

@@ -119,10 +119,7 @@ std::string describe_launch(const protocol::JobSpec& spec, const RoleRecord& rec
   add("--accept=", spec.accepted);
   for (const NodeId id : std::set(spec.first_nodes.begin(), spec.first_nodes.end())) {
     const protocol::NodeSpec& node = spec.nodes[id];
-    const protocol::borrow::RoleFiles files = record.files_of(role_of(node));
-    if (files.state != protocol::borrow::RoleFiles::State::named ||
-        files.holder != holder_on(spec, node))
-      lines += RoleRecord::named(role_of(node), holder_on(spec, node));
+    lines += protocol::borrow::Role(role_of(node), record, {}).on_launch(holder_on(spec, node));
   }
   return lines;
 }

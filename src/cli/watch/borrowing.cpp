@@ -73,7 +73,8 @@ void Borrowing::perform(const borrow::Join& join) {
     if (output) {
       offers_.erase(join.role);
       say("borrowed {} in place of {}", loan.machine, join.name);
-      lender_->note_joined(loan, join.role);
+      lender_->note_joined();
+      record_successor(spec_, join.role);
       return borrower_.on_joined(join.role, Clock::now());
     }
     release_unless_joined(join.role, offers_.extract(join.role).mapped());
@@ -126,12 +127,13 @@ void Borrowing::give_up(NodeId node) {
 Result<> Borrowing::vacate(NodeId node, bool releases) {
   const protocol::NodeSpec machine = spec_.nodes[node];
   if (machine.is_vacant()) return {};
+  if (releases) FERRY_TRY(record_departure(spec_, node));
   FERRY_TRY(vacate_place(contact_, node, machine));
   why_kept_.erase(node);
-  const Result<> recorded = releases ? record_departure(spec_, node) : Result<>();
-  if (!recorded) say("{} is not given back: {}", machine.name, recorded.error().message);
-  if (releases && recorded)
+  if (releases) {
+    record_successor(spec_, machine.role, node);
     lender_->release({machine.name, machine.allocation}, true, machine.role);
+  }
   on_change_();
   return {};
 }

@@ -16,7 +16,6 @@
 namespace ferry::cli {
 namespace {
 
-using protocol::borrow::RoleFiles;
 using protocol::home::StoreEntry;
 
 class Examiner {
@@ -62,8 +61,7 @@ class Examiner {
         (machine.allocation.empty() && scheduler::allocation_of_ferry_sbatch().empty()))
       return have_ranks_begun_on(node);
     const ScriptFiles::Role role = script_->role(machine.role);
-    return role.files.holder == holder_on(spec_, machine) &&
-           may_have_names(role.files, role.stores);
+    return role.files.holder == holder_on(spec_, machine) && role.may_have_names;
   }
 
   bool shares_disks(NodeId node) const {
@@ -93,13 +91,11 @@ class Examiner {
 
   Result<> record_if_lost(NodeId node) const {
     const protocol::NodeSpec& machine = spec_.nodes[node];
-    const RoleFiles files = script_->record().files_of(machine.role);
-    if (files.holder != holder_on(spec_, machine) || !needs_look(node) ||
-        (has_copy(node) && !files.has_changed))
-      return {};
+    const protocol::borrow::Role role = script_->rules(machine.role);
+    if (role.files().holder != holder_on(spec_, machine) || !needs_look(node)) return {};
     return add_to_role_record(
         spec_.agents.allocation,
-        RoleRecord::lost(machine.role, fmt::format("were on {} when Slurm took it", machine.name)));
+        role.on_taken(has_copy(node) ? std::optional(spec_.id) : std::nullopt));
   }
 
   Result<> find_other_steps(const std::vector<NodeId>& nodes) {

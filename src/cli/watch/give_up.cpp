@@ -1,7 +1,6 @@
 #include "cli/watch/give_up.h"
 
 #include "agent/contact.h"
-#include "agent/home/returns_directory.h"
 #include "base/installation.h"
 #include "base/json.h"
 #include "base/log.h"
@@ -63,24 +62,23 @@ void GiveUp::end(Place examination, const Result<std::string>& output) {
   done(std::move(verdict));
 }
 
-// A machine that is not the role's holder has none of its files.
 Result<> record_departure(const protocol::JobSpec& spec, NodeId node) {
   if (spec.agents.launcher != Launcher::slurm || !spec.rejoin_config.borrows) return {};
-  const std::string& first = spec.agents.allocation;
   const protocol::NodeSpec& machine = spec.nodes[node];
-  const protocol::borrow::Holder holder = holder_on(spec, machine);
-  const protocol::borrow::RoleFiles files =
-      FERRY_TRY(read_role_record(first)).files_of(machine.role);
-  if (files.holder != holder) return {};
-  const auto stores = FERRY_TRY(agent::home::read_stores(spec.id)).owed();
-  const bool has_files = files.state == protocol::borrow::RoleFiles::State::in_stores ||
-                         std::ranges::any_of(stores, [&](const protocol::home::StoreEntry& store) {
-                           return store.was_used && store.first_node == machine.name;
-                         });
-  std::string lines = RoleRecord::left(machine.role, machine.name, has_files);
-  if (const auto next = protocol::borrow::home_of(spec, machine.role, node))
-    lines += RoleRecord::next(machine.role, holder_on(spec, spec.nodes[*next]));
-  return add_to_role_record(first, lines);
+  return update_role_record(
+      spec.agents.allocation, {machine.role},
+      [&](const auto&, const auto& role) { return role.on_departure(holder_on(spec, machine)); });
+}
+
+void record_successor(const protocol::JobSpec& spec, const std::string& role_name,
+                      std::optional<NodeId> leaving) {
+  const std::optional<NodeId> home = protocol::borrow::home_of(spec, role_name, leaving);
+  if (spec.agents.launcher != Launcher::slurm || !home) return;
+  const protocol::NodeSpec& machine = spec.nodes[*home];
+  const Result<> recorded = update_role_record(
+      spec.agents.allocation, {machine.role},
+      [&](const auto&, const auto& role) { return role.on_join(holder_on(spec, machine)); });
+  if (!recorded) say("{}", recorded.error().message);
 }
 
 }  // namespace ferry::cli

@@ -43,7 +43,11 @@ class GiveUp {
 // What examine() has another process do, since it blocks. It prints its findings.
 Result<> examine_machines(const std::string& job, const std::vector<std::string>& names);
 
-// Before a machine of a script is released. `spec` must still have it.
+// Before a machine of a script leaves the job.
 Result<> record_departure(const protocol::JobSpec& spec, NodeId node);
+// Names the machine to which the run would deliver the role's files, unless the record names one.
+// The run's end records that too.
+void record_successor(const protocol::JobSpec& spec, const std::string& role_name,
+                      std::optional<NodeId> leaving = {});
 
 }  // namespace ferry::cli

@@ -18,7 +18,7 @@ class Lender {
   // An error's message is as in Borrower::on_refusal(). `done` may be called at once.
   virtual void ask(const protocol::borrow::Ask& wish, std::function<void(Result<Loan>)> done) = 0;
   virtual void withdraw(const std::string& /*role*/) {}
-  virtual void note_joined(const Loan& /*loan*/, const std::string& /*role*/) {}
+  virtual void note_joined() {}
   virtual void note_unfit(const std::string& /*machine*/) {}  // so that it does not come again
 
   // Whether the drained node's agent may be dismissed now.

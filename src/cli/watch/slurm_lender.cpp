@@ -42,15 +42,7 @@ class SlurmLender : public Lender {
   // The machine of a role without ranks is left to the runs that have some, and to the tender.
   bool may_release(NodeId node) const override { return has_ranks(spec_.nodes[node].role); }
 
-  void note_joined(const Loan& loan, const std::string& role) override {
-    has_borrowed_ = true;
-    const std::string& first = spec_.agents.allocation;
-    const Result<> noted = read_role_record(first).and_then([&](const RoleRecord& record) {
-      if (!record.files_of(role).holder.allocation.empty()) return Result<>();
-      return add_to_role_record(first, RoleRecord::next(role, {loan.allocation, loan.machine}));
-    });
-    if (!noted) say("{}", noted.error().message);
-  }
+  void note_joined() override { has_borrowed_ = true; }
 
   void note_unfit(const std::string& machine) override {
     if (const auto noted = add_to_role_record(spec_.agents.allocation, RoleRecord::unfit(machine));

@@ -7,8 +7,15 @@
 #include "base/text.h"
 
 namespace ferry::protocol::borrow {
+namespace {
 
 using State = RoleFiles::State;
+
+JobId parse_run(std::string_view word) {
+  return parse_number<JobId>(word, 16).value_or(0);
+}
+
+}  // namespace
 
 // A line without its end is one that a full disk has cut off.
 RoleRecord::RoleRecord(std::string_view log) {
@@ -22,7 +29,9 @@ void RoleRecord::apply(std::string_view line) {
   if (line == "start") *this = RoleRecord();
   if (words.size() < 2) return;
   if (words[0] == "run") {
-    runs_[parse_number<JobId>(words[1], 16).value_or(0)] = departures_.size();
+    runs_[parse_run(words[1])] = {departures_.size(), ends_.size()};
+  } else if (words[0] == "ended") {
+    ends_.push_back(parse_run(words[1]));
   } else if (words[0] == "option") {
     options_.emplace(line.substr(words[0].size() + 1));
   } else if (words[0] == "unfit") {
@@ -41,10 +50,12 @@ void RoleRecord::apply_to_role(std::span<const std::string_view> words) {
   } else if (kind == "lost") {
     files.state = State::lost;
     files.why_lost = fmt::to_string(fmt::join(words.subspan(2), " "));
-  } else if (words.size() == 3 && (kind == "left" || kind == "empty")) {
+  } else if (words.size() >= 3 && kind == "left") {
     unfit_.clear();
     departures_.push_back({role, std::string(words[2])});
-    if (files.state != State::lost) files = {kind == "left" ? State::in_stores : State::none};
+    if (files.state == State::lost) return;
+    files = {words.size() > 3 ? State::in_stores : State::none};
+    for (const std::string_view run : words.subspan(3)) files.runs.insert(parse_run(run));
   } else if (words.size() == 4 && files.state != State::lost) {
     const Holder holder{std::string(words[2]), std::string(words[3])};
     if (kind == "named") files = {State::named, holder};
@@ -61,11 +72,15 @@ bool RoleRecord::has_moves(const std::string& first) const {
       roles_, [&](const auto& role) { return role.second.holder.allocation != first; });
 }
 
-// A run that is not on record counts as older than all departures.
-bool RoleRecord::has_left(const std::string& role, const std::string& machine, JobId run) const {
-  const auto later = std::span(departures_).subspan(runs_.contains(run) ? runs_.at(run) : 0);
+std::optional<std::string> RoleRecord::role_that_left(const std::string& machine, JobId run) const {
+  const auto later = std::span(departures_).subspan(beginning_of(run).departures);
   const auto first = std::ranges::find(later, machine, &Departure::machine);
-  return first != later.end() && first->role == role;
+  return first != later.end() ? std::optional(first->role) : std::nullopt;
+}
+
+bool RoleRecord::has_other_ended(JobId run) const {
+  return std::ranges::any_of(std::span(ends_).subspan(beginning_of(run).ends),
+                             [run](JobId other) { return other != run; });
 }
 
 std::string RoleRecord::last_role_of(const std::string& machine) const {
@@ -80,6 +95,10 @@ std::string RoleRecord::start() {
 
 std::string RoleRecord::run(JobId job) {
   return fmt::format("run {:x};\n", job);
+}
+
+std::string RoleRecord::ended(JobId job) {
+  return fmt::format("ended {:x};\n", job);
 }
 
 std::string RoleRecord::option(const std::string& word) {
@@ -98,8 +117,9 @@ std::string RoleRecord::changed(const std::string& role) {
   return fmt::format("changed {};\n", role);
 }
 
-std::string RoleRecord::left(const std::string& role, const std::string& machine, bool had_files) {
-  return fmt::format("{} {} {};\n", had_files ? "left" : "empty", role, machine);
+std::string RoleRecord::left(const std::string& role, const std::string& machine,
+                             const std::set<JobId>& runs) {
+  return fmt::format("left {} {} {:x};\n", role, machine, fmt::join(runs, " "));
 }
 
 std::string RoleRecord::next(const std::string& role, const Holder& holder) {
@@ -108,20 +128,6 @@ std::string RoleRecord::next(const std::string& role, const Holder& holder) {
 
 std::string RoleRecord::lost(const std::string& role, const std::string& reason) {
   return fmt::format("lost {} {};\n", role, fmt::join(split(reason, "\n"), " "));
-}
-
-// Agents deliver by themselves, so stores that are gone have reached the holder even if no launcher
-// has said so.
-Start judge_start(const RoleFiles& files, bool is_held, Stores stores) {
-  if (files.state == State::lost) return Start::never;
-  if (stores == Stores::of_live_run) return Start::after_run;
-  if (stores == Stores::of_ended_run) return is_held ? Start::after_recovery : Start::never;
-  if (is_held) return Start::on_holder;
-  return files.state == State::none ? Start::on_any_machine : Start::never;
-}
-
-bool may_have_names(const RoleFiles& files, Stores stores) {
-  return files.state == State::named || (files.state == State::in_stores && stores == Stores::none);
 }
 
 }  // namespace ferry::protocol::borrow
