@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
+#include "cli/launch/released_hosts.h"
 #include "net/worker.h"
 
 namespace ferry::cli {
@@ -45,6 +46,7 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
   console_.on_event([this](const protocol::history::Event& event) {
     log_.add(event);
     drained_.add(event);
+    server_caches_.add(event);
   });
   mesh_.subscribe<protocol::move::Message>(
       net::Topic::move,
@@ -59,6 +61,7 @@ int Foreground::follow() {
     note_released_hosts(console_.spec());
     job_exit_->exit_status = homecoming_.finish(job_exit_->exit_status);
     drained_.record_empty_nodes(console_.spec(), homecoming_.stores().all());
+    server_caches_.refresh(console_.spec());
     log_.end(*job_exit_);
   }
   if (detach_outcome_ == Console::DetachOutcome::lost_touch) {
@@ -141,6 +144,7 @@ void Foreground::interrupt(int number) {
   } else if (Clock::now() > *interrupted_ + timeouts::repeated_interrupt) {
     if (!job_exit_) job_exit_ = {128 + number, "stopped waiting for the job to end"};
     homecoming_.interrupt();
+    server_caches_.interrupt();
     hurry();
     loop_.stop();
   }

@@ -120,10 +120,7 @@ std::string describe_launch(const protocol::JobSpec& spec, const RoleRecord& rec
   add("--accept=", spec.accepted);
   for (const NodeId id : std::set(spec.first_nodes.begin(), spec.first_nodes.end())) {
     const protocol::NodeSpec& node = spec.nodes[id];
-    const protocol::borrow::RoleFiles files = record.files_of(role_of(node));
-    if (files.state != protocol::borrow::RoleFiles::State::named ||
-        files.holder != holder_on(spec, node))
-      lines += RoleRecord::named(role_of(node), holder_on(spec, node));
+    lines += protocol::borrow::Role(role_of(node), record, {}).on_launch(holder_on(spec, node));
   }
   return lines;
 }
@@ -245,6 +242,9 @@ Result<bool> HeldSeats::hold(const protocol::JobSpec& spec) {
   while (!locks_->try_to_share(roles_)) std::this_thread::sleep_for(timeouts::rejoin_poll_interval);
   locks_->mark_use(spec.id, with_ranks_);
   if (!is_split() && !config.borrows) return true;
+  if (is_split() && !locks_->has_tender())
+    say("`ferry keep --tend` has died, so a node that Slurm takes between two runs now ends the "
+        "job");
   const RoleRecord record = FERRY_TRY(read_role_record(first_));
   if (is_split() || record.has_moves(first_)) {
     const Result<ScriptFiles> script = read_patiently(first_);
