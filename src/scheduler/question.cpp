@@ -15,10 +15,7 @@ bool lacks_commands(const Error& error) {
   return error.error_number == ENOENT;
 }
 
-Error run_with_deadline(net::Loop& loop) {
-  net::Timer deadline(loop);
-  deadline.after(timeouts::slurm_query, [&] { loop.stop(); });
-  loop.run();
+Error error_of_silence() {
   return {fmt::format("the scheduler gave no answer in {:g} s", to_seconds(timeouts::slurm_query))};
 }
 

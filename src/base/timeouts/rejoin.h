@@ -28,6 +28,9 @@ constexpr Duration watch_poll_interval = 5s;
 constexpr Duration watch_view = 15s;
 // How long one watch keeps others away after it has last called. It spans a call that times out.
 constexpr Duration watch_claim = 20s;
+// How long a later watch of a job that borrows must have had the claim before it acts. It spans two
+// calls of an earlier one.
+constexpr Duration watch_probation = 9s;
 // How long to go on when no node answers. It may be this host that is cut off.
 constexpr Duration watch_unreachable = 1h;
 // How long before its time limit a second allocation is drained.
@@ -43,10 +46,18 @@ constexpr Duration borrow_view_interval = 1s;
 // The bounds of the delay between two questions for a machine. It grows with the wait.
 constexpr Duration borrow_retry_min = 500ms;
 constexpr Duration borrow_retry_max = 30s;
+// How long --borrow-command may run before it is killed and run again. A cloud's machine boots in
+// less.
+constexpr Duration borrow_command = 15min;
+// How long a borrowed machine waits for the job to answer. It is less than offer_wait.
+constexpr Duration join_patience = 30s;
 // How long a node stays drained before it is given back. Its drain's command ends meanwhile.
 constexpr Duration give_back_delay = 1s;
-// The delay after a failure to give a node back, as while another step runs there.
+// The first delay after a failure to give a node back, as while another step runs there. It doubles
+// up to borrow_retry_max, since each try may walk the node's disks.
 constexpr Duration give_back_retry = 3s;
+// How long the questions about machines that are to be given up may take, with that walk.
+constexpr Duration examine_machines = 5min;
 // What a drain with a deadline keeps in hand, beyond twice its copy, when it stops waiting for a
 // machine and crowds the others. It has yet to measure the link and to prepare its moves.
 constexpr Duration crowding_margin = 8s;
@@ -57,6 +68,12 @@ constexpr Duration needless_machine = 10s;
 
 // The interval at which Slurm is asked about all allocations of one script.
 constexpr Duration members_poll_interval = 2s;
+// The interval at which one of a script's members asks the same. With the script's other questions,
+// that stays below the two calls a second that Slurm's rate limit allows a user by default.
+constexpr Duration members_turn = 3s;
+// The interval at which the script's own process asks for its nodes' states. Sites limit such
+// calls.
+constexpr Duration idle_states_interval = 10s;
 // How long before its time limit an allocation gets a successor, unless that is over half its life.
 constexpr Duration successor_lead = 30min;
 // The time limit of an allocation whose script has none. It is what Slurm itself then assumes.
@@ -65,7 +82,7 @@ constexpr Duration longest_member = 365 * 24h;
 constexpr Duration own_node_wait = 20s;
 // How long a script holds some of its nodes while it waits for the others, before it is requeued.
 constexpr Duration all_nodes_wait = 15min;
-// How long the script's next launch may have to wait for the local files of one node to move.
+// How long the script's next launch may have to wait for the move of a node's files to begin.
 constexpr Duration carry_files = 10min;
 
 // ---- `ferry roll`.

@@ -3,9 +3,11 @@
 namespace ferry::cli {
 
 RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
-                   const std::set<std::string>& leaving, bool is_free) {
+                   const std::set<std::string>& leaving, bool is_free,
+                   const std::string& recorded) {
   const bool is_first = roster.first.contains(role);
-  RolePlan plan{.holder = is_first ? nullptr : roster.holder_of(role)};
+  RolePlan plan{.holder = is_first ? nullptr : roster.find(recorded)};
+  if (!is_first && plan.holder == nullptr) plan.holder = roster.holder_of(role);
   const bool is_wanted = is_first
                              ? leaving.contains(role)
                              : plan.holder == nullptr || leaving.contains(plan.holder->allocation);
@@ -26,6 +28,18 @@ RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
 
 Instant time_to_warn(Instant noticed, Instant ends_at, Duration lead) {
   return std::max(ends_at - lead, noticed + (ends_at - noticed) / 2);
+}
+
+Warned next_warning(const EndOfHolder& end, const std::optional<scheduler::Warning>& asked,
+                    Warned so_far, Instant now) {
+  const Duration notice = end.ends_at - end.noticed;
+  if (asked && so_far == Warned::not_yet && (end.is_refused || !end.has_successor) &&
+      now >= time_to_warn(end.noticed, end.ends_at, asked->lead))
+    return Warned::as_asked;
+  // SIGTERM would cut short what the job does upon its own signal.
+  const Duration lead = asked ? notice / 4 : notice / 2;
+  return end.is_preempted && end.is_refused && now >= end.ends_at - lead ? Warned::with_sigterm
+                                                                         : so_far;
 }
 
 }  // namespace ferry::cli

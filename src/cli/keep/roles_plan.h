@@ -4,6 +4,7 @@
 #include <set>
 
 #include "scheduler/members.h"
+#include "scheduler/submission.h"
 
 namespace ferry::cli {
 
@@ -18,11 +19,27 @@ struct RolePlan {
 // `leaving` has the allocations whose node Slurm wants back, or that are running out, and the
 // roles that are to leave the first allocation. A running job may have asked for a successor by
 // itself, and may have ranks there. So one is needless only if the role `is_free` of jobs.
+// The holder is the `recorded` allocation if that runs, and otherwise the oldest.
 RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
-                   const std::set<std::string>& leaving, bool is_free);
+                   const std::set<std::string>& leaving, bool is_free,
+                   const std::string& recorded = {});
 
 // When the program is to be warned of a holder that has no successor. A grace time is shorter than
 // most leads, so half of the time since it was `noticed` is left for a successor to come.
 Instant time_to_warn(Instant noticed, Instant ends_at, Duration lead);
+
+struct EndOfHolder {
+  Instant noticed;
+  Instant ends_at;
+  bool is_preempted = false;
+  bool has_successor = false;  // that runs
+  bool is_refused = false;     // the drain of its ranks
+};
+enum class Warned : std::uint8_t { not_yet, as_asked, with_sigterm };
+
+// Under sbatch the job would get its own signal, and at a preemption SIGTERM. Here it gets them
+// only if the node is likely to be lost. Returns `so_far` unless a further one is due.
+Warned next_warning(const EndOfHolder& end, const std::optional<scheduler::Warning>& asked,
+                    Warned so_far, Instant now);
 
 }  // namespace ferry::cli

@@ -53,23 +53,6 @@ std::string identify_process(pid_t pid) {
   return fmt::format("{}.{}", pid, fields.size() > start_time ? fields[start_time] : "");
 }
 
-// The commands of one script share an allocation, a session or a parent.
-std::string own_script() {
-  if (scheduler::in_allocation()) return scheduler::own_allocation();
-  return identify_process(getsid(0)) + "," + identify_process(getppid());
-}
-
-bool is_own_script(std::string_view script) {
-  const std::string own = own_script();
-  const auto marks = split(script, ",");
-  return std::ranges::find_first_of(marks, split(own, ",")) != marks.end();
-}
-
-std::string own_directory_digest() {
-  std::error_code error;
-  return std::to_string(hash_value(std::filesystem::current_path(error)));
-}
-
 std::string record_name(const protocol::AgentOptions& agents) {
   return agents.launcher == Launcher::slurm ? agents.allocation : no_allocation;
 }
@@ -188,6 +171,22 @@ void exchange_hosts(std::vector<Host>& list, Host one, Host other) {
 }
 
 }  // namespace
+
+std::string own_script() {
+  if (scheduler::in_allocation()) return scheduler::own_allocation();
+  return identify_process(getsid(0)) + "," + identify_process(getppid());
+}
+
+bool is_own_script(std::string_view script) {
+  const std::string own = own_script();
+  const auto marks = split(script, ",");
+  return std::ranges::find_first_of(marks, split(own, ",")) != marks.end();
+}
+
+std::string own_directory_digest() {
+  std::error_code error;
+  return std::to_string(hash_value(std::filesystem::current_path(error)));
+}
 
 void DrainedNodes::add(const protocol::history::Event& event) {
   using Kind = protocol::history::Note::Kind;
