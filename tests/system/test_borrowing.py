@@ -2,6 +2,7 @@
 
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -97,6 +98,29 @@ def test_a_roll_neither_borrows_nor_gives_its_nodes_up(ferry):
     expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
 
 
+def test_one_command_replaces_more_nodes_than_the_pool_has(ferry):
+    offer(ferry, "ada", "bob", "cy")
+    commands = "--borrow-command", f"{POOL} borrow free", "--release-command", f"{POOL} release free"
+    job = ferry.start("-n", 8, "--local", 8, *commands, CHATTER).wait_running()
+    before = placement(job)
+    job.ferry("drain", *before).ok()
+    after = placement(job)
+    assert len(set(after)) == 8 and all(old != new for old, new in zip(before, after, strict=True))
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 8)
+
+
+def test_a_watch_that_dies_runs_again(ferry):
+    offer(ferry, "ada")
+    job = ferry.start("-n", 2, "--local", 2, *COMMANDS, CHATTER).wait_running()
+    children = Path(f"/proc/{job.pid}/task/{job.pid}/children")
+    watches = wait_until(lambda: [int(pid) for pid in children.read_text().split()
+                                  if b"\0watch\0" in Path(f"/proc/{pid}/cmdline").read_bytes()], "the watch")
+    send_signal(watches, signal.SIGKILL)
+    job.ferry("drain", "local1").ok()
+    assert placement(job) == ["local0", "ada"] and "has died, and runs again" in job.stderr
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
+
+
 def test_the_commands_are_refused_where_they_cannot_work(ferry):
     assert "needs --borrow-command" in ferry.run("--release-command", "true", "true").stderr
     refused = ferry.run("--native", "--borrow-command", "true", "true")
@@ -161,6 +185,21 @@ def test_slurm_lends_a_node_on_the_same_terms_and_later_runs_use_it(ferry):
     finish(site, user, job)
     assert user.read("fetched") == "0 n0\n1 n0\n2 n2\n3 n2\n"
     wait_until(lambda: not site.jobs(), "no allocation to be left")
+
+
+@needs_root
+@pytest.mark.privileged
+def test_a_node_is_handed_back_though_its_ranks_write_all_the_time(ferry):
+    """Neither their last writes nor the early copies count as files that only the node has."""
+    site = ferry.own(SharedSite(ferry, 3))
+    (user,) = site.users
+    write = "cd $SCRATCH; until [ -e $HOME/stop ]; do echo $((n += 1)) >>log; echo >$FERRY_RANK.$n; sleep 0.05; done"
+    job = submit(user, "n[0-1]", RUN.replace(str(CHATTER), f"bash -c '({write}) & {CHATTER}; wait'"),
+                 "--ntasks-per-node=2")
+    wait_until(lambda: "3 line" in user.read("out"), "the model to run")
+    site.set_state("n1", "DRAIN")
+    wait_until(lambda: site.state_of("n1") == "drained", "n1 to be free")
+    finish(site, user, job)
 
 
 @needs_root

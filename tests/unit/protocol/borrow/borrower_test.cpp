@@ -140,6 +140,34 @@ TEST_F(BorrowerTest, AMachineThatComesForACalledOffDrainIsRetired) {
   EXPECT_EQ(retired[0].node, 2);
 }
 
+TEST_F(BorrowerTest, AMachineBesideWhichTheDrainStillWaitsIsReplaced) {
+  lack_room(1);
+  change_machine(2, "x", "b");
+  const std::vector<Retire> retired = watch<Retire>(15);
+  ASSERT_EQ(retired.size(), 1);
+  EXPECT_TRUE(retired[0].is_unfit);
+  views[2].report.cordon = Cordon::drained;
+  EXPECT_EQ(watch<Ask>(1).size(), 1);
+}
+
+TEST_F(BorrowerTest, AWishThatFollowsAtOnceNamesTheMachineThatLeavesNow) {
+  lack_room(1);
+  ASSERT_EQ(watch<Ask>(1).size(), 1);
+  borrower.on_offer("b");
+  change_machine(2, "x", "b");
+  borrower.on_joined("b", now);
+  drain(1, 2);
+  lack_room(2);
+  EXPECT_EQ(watch<Ask>(3).at(0).name, "x");
+}
+
+TEST_F(BorrowerTest, RanksOnAnotherRolesMachineStillGetTheirOwn) {
+  change_machine(2, "x", "a");
+  spec.nodes[2].slots = 2;
+  drain(1, 2);
+  EXPECT_EQ(watch<Ask>(1).at(0).role, "b");
+}
+
 TEST_F(BorrowerTest, FilesBelongOnTheMachineThatHasServedTheirRoleLongest) {
   const auto home_of = [&](const std::string& first_node) {
     const std::vector<NodeSpec> homes = as_homes(spec);
