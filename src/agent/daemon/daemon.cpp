@@ -53,8 +53,8 @@ bool is_sound(const protocol::Offer& offer) {
   const NodeId node_count = offer.spec.node_count();
   return offer.nodes.first < offer.nodes.end && offer.nodes.end <= node_count &&
          has_sound_programs(offer.spec) &&
-         std::ranges::all_of(offer.spec.first_nodes,
-                             [&](NodeId node) { return node < node_count; });
+         std::ranges::all_of(
+             offer.spec.first_nodes, [&](NodeId node) { return node < node_count; });
 }
 
 // Checks that the call was meant for this node. A process that has taken the port of a dead node

@@ -93,10 +93,9 @@ home::EarlyHost Job::Parts::early_host() {
     }
     return pids;
   };
-  return {[this] { return moves.is_busy(); }, rank_processes, memory_gauge(context),
-          [this](std::string text) {
-            tree.record(Note{Note::Kind::outdated, std::move(text), true});
-          }};
+  return {
+      [this] { return moves.is_busy(); }, rank_processes, memory_gauge(context),
+      [this](std::string text) { tree.record(Note{Note::Kind::outdated, std::move(text), true}); }};
 }
 
 Tree::Handlers Job::Parts::tree_handlers() {

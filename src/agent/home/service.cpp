@@ -83,6 +83,7 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
                     scheduler::in_allocation() && !from_launch &&
                     spec.nodes[self].allocation.empty() &&
                     scheduler::own_allocation() != spec.agents.allocation;
+  job.was_lent = spec.rejoin_config.borrows && spec.nodes[self].generation() > 0;
   job.directories = directories_of(spec);
   // A loss of power may have brought back what an aborted move had removed. The search clears that.
   if (!from_launch && spec.agents.launcher != protocol::Launcher::stand_in) {
@@ -220,7 +221,11 @@ void Service::note_real_paths(JobId id, bool are_in_use) {
 
 image::home::Tenure Service::tenure_of(JobId job) const {
   if (!knows(job)) return {Site::regained};
-  if (!jobs_.at(job).from_launch) return {Site::regained, {}, jobs_.at(job).directories};
+  if (!jobs_.at(job).from_launch) {
+    return {.site = Site::regained,
+            .work_directories = jobs_.at(job).directories,
+            .was_lent = jobs_.at(job).was_lent};
+  }
   return {Site::kept, jobs_.at(job).ranks_left, jobs_.at(job).directories};
 }
 

@@ -27,7 +27,8 @@ bool is_up_to_date(const EarlyCopy& copy, const Versions& versions) {
 bool lies_in_same_directories(const EarlyRoot& early, std::string path, const Versions& versions) {
   while ((path = local::directory_of(path)) != ".") {
     const EarlyCopy* directory = early.find(path);
-    if (directory != nullptr && versions.after.contains(path) && !is_same_file(*directory, versions))
+    if (directory != nullptr && versions.after.contains(path) &&
+        !is_same_file(*directory, versions))
       return false;
   }
   return true;
@@ -43,8 +44,10 @@ bool shows_lost_write(const EarlyRoot& early, const EarlyCopy& copy, const Versi
                            (after->contents_digest == 0 && whole.contents_digest != 0)))
     return true;
   std::string nearest = copy.path;
-  while (nearest != "." && !versions.after.contains(nearest)) nearest = local::directory_of(nearest);
-  const Duration made = after != nullptr ? whole.modified : std::min(whole.modified, copy.lineage.own.born);
+  while (nearest != "." && !versions.after.contains(nearest))
+    nearest = local::directory_of(nearest);
+  const Duration made =
+      after != nullptr ? whole.modified : std::min(whole.modified, copy.lineage.own.born);
   return versions.after.contains(nearest) && versions.after.at(nearest).changed < made &&
          !(after != nullptr && have_equal_contents(*after, whole)) &&
          lies_in_same_directories(early, copy.path, versions);
@@ -60,8 +63,9 @@ bool has_lost_writes(const EarlyRoot& early, const Versions& versions) {
   };
   return versions.was_cut_off &&
          (std::ranges::any_of(versions.after, is_blank_and_unknown) ||
-          std::ranges::any_of(early.copies() | std::views::values,
-                              [&](const auto& copy) { return shows_lost_write(early, copy, versions); }));
+          std::ranges::any_of(early.copies() | std::views::values, [&](const auto& copy) {
+            return shows_lost_write(early, copy, versions);
+          }));
 }
 
 // Without early copies, the return would have had the room that the outdated ones take. One that
@@ -138,7 +142,8 @@ class BaseReader {
     find_separate_copies();
     for (const EarlyCopy& copy : early_.copies() | std::views::values) {
       if (!copy.is_new && copy.present && S_ISDIR(copy.present->mode)) {
-        if (copy.is_used_up && early_.is_missing(copy.path)) base_.used_up_directories.insert(copy.path);
+        if (copy.is_used_up && early_.is_missing(copy.path))
+          base_.used_up_directories.insert(copy.path);
         continue;
       }
       const std::optional<FileState> here = FERRY_TRY(early_.real().stat(copy.path));

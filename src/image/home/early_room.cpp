@@ -56,7 +56,7 @@ bool EarlyRoom::book(int directory, const std::vector<const OfferedFile*>& files
     added_bytes = bytes_beyond(added_bytes + bytes_beyond(file->state.size, left_bytes),
                                bytes_beyond(old_bytes, left_bytes));
   }
-  struct statvfs disk {};
+  struct statvfs disk{};
   const std::uint64_t count = count_ + files.size();
   if (fstatvfs(directory, &disk) != 0 ||
       (disk.f_files > 0 && disk.f_favail <= free_bytes_per_early_byte * (count + 16)) ||

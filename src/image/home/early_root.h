@@ -40,7 +40,7 @@ class EarlyRoot {
   void confirm(const std::string& path, bool was_named = false);
   void note_lineage(const std::string& path, const local::Lineage& lineage);
   void watch_directory(const std::string& path, const FileState& here);  // that has left
-  Result<> save();  // if the list has changed
+  Result<> save();                                                       // if the list has changed
 
   // Removes these copies, the latest first, and gives the paths of those that were there. One that
   // somebody has changed or has open stays, and so does the whole of its directory.

@@ -30,7 +30,7 @@ std::uint64_t bytes_left_of_quota(int directory, unsigned kind, unsigned id) {
 
 // statvfs() shows the quota of a project.
 std::uint64_t free_bytes_in(int directory) {
-  struct statvfs disk {};
+  struct statvfs disk{};
   if (fstatvfs(directory, &disk) != 0) return 0;
   return std::min({disk.f_bavail * disk.f_frsize,
                    bytes_left_of_quota(directory, USRQUOTA, geteuid()),

@@ -200,6 +200,7 @@ Result<> send_root(const SurveyedRoot& root, Stream& stream) {
 void describe_root(const local::Record& record, const Tenure& tenure,
                    Circumstances& circumstances) {
   circumstances.is_heir = tenure.is_heir || circumstances.is_successor;
+  circumstances.was_lent = tenure.was_lent;
   if (tenure.is_heir) circumstances.allocation_began = tenure.allocation_began;
   if (circumstances.is_heir) follow_ranks_paths(record, tenure.work_directories, circumstances);
   for (const std::string& given : tenure.work_directories) {

@@ -46,7 +46,7 @@ bool takes_name(const Planning& planning, const std::string& path, const Slot& s
   if (!planning.owns(here) && is_version(after, slot.before)) return false;
   // A newer file outside the job's own directories is more likely another model's.
   if (is_heirs_input(planning, slot, after) &&
-      (here.modified <= after.modified || planning.is_in_work_directory(path)))
+      (given.was_lent || here.modified <= after.modified || planning.is_in_work_directory(path)))
     return true;
   return is_output(planning, after, slot) &&
          (is_stale(planning, slot, after) ||

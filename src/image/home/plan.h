@@ -45,6 +45,7 @@ struct Tenure {
   bool is_heir = false;  // a foreign node on which later jobs begin in the first node's place
   Duration allocation_began{};               // for an heir under Slurm; a Unix time, or else zero
   std::map<std::string, local::Seal> seals;  // by root
+  bool was_lent = false;  // to the job, so none of its own files was staged for that
 };
 
 // What copies of one root have done to a node. Parted ranks have a copy each.
@@ -79,6 +80,7 @@ struct Circumstances {
   bool is_heir = false;                       // see Tenure
   Duration allocation_began{};                // likewise
   bool is_successor = false;                  // the node has replaced the first one
+  bool was_lent = false;                      // see Tenure
   // The node's directory for one of the group's that the ranks see through a bind mount.
   std::map<std::string, std::string> own_directories;
   FileStates restored_by_others;  // what other jobs have brought back as it had left

@@ -79,7 +79,7 @@ class RewriteList {
 // How many of the first steps must be taken before the plan's files fit. None if they never do.
 std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions& versions,
                                                 const RealFiles& real) {
-  struct statvfs disk {};
+  struct statvfs disk{};
   if (fstatvfs(real.top(), &disk) != 0 || disk.f_blocks == 0) return 0;
   std::uint64_t free_bytes = (real.user() == 0 ? disk.f_bfree : disk.f_bavail) * disk.f_frsize;
   std::uint64_t free_inodes = disk.f_files == 0 ? UINT32_MAX : disk.f_favail;
@@ -118,7 +118,7 @@ std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions
 Room room_for_copies(const std::vector<std::string>& paths, const Versions& versions,
                      const RealFiles& real) {
   constexpr std::uint64_t in_memory_bytes_max = 32 * mebibyte;
-  struct statvfs disk {};
+  struct statvfs disk{};
   if (fstatvfs(real.top(), &disk) != 0) return {};
   std::uint64_t bytes = 0;
   for (const std::string& path : paths) bytes += 2 * versions.details.at(path).allocated_bytes;
@@ -148,7 +148,7 @@ Result<> check_mounted(const std::string& root, const Versions& versions) {
   // The dot wakes an automounter.
   const std::optional<local::Status> now = local::status_at(AT_FDCWD, root + "/.");
   if (now && identity_of(local::state_of(*now, {}, 0)) == identity_of(left->second)) return {};
-  struct statx point {};
+  struct statx point{};
   if (statx(AT_FDCWD, (versions.first_mount + "/.").c_str(), 0, 0, &point) == 0 &&
       (point.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0)
     return {};
