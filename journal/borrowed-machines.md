@@ -35,6 +35,8 @@ A group's files go to the machine that has served its role longest. A place on w
 
 ## The record is Slurm's queue
 
+This was the first design. [A record of the roles](given-up-machines.md) has since taken the queue's place, and that of the notes below.
+
 A borrowed allocation is named after the first allocation and the role, and the oldest that runs has the role's files. It is cancelled only after its place is vacated, which the root refuses once the job has ended.
 So the files of a job that ends in that moment go to the machine that the next run will use. No file has to be kept in step with Slurm, and a killed process forgets nothing.
 

@@ -1,0 +1,13 @@
+# A watch or a tender that died, or a borrow command that hung, went unnoticed
+
+**Symptom.** The next notice ended the job.
+
+**Cause.** Nobody watched them, and the command had no time limit. A failed `scancel` was not repeated either.
+
+**Fix.** The launcher starts its watch again. Each launch says if the tender has died. The command is killed after 15 minutes, and the `scancel` is repeated.
+
+**Cost.** A dead tender does not come back.
+
+**Test.** `test_a_watch_that_dies_runs_again`. The other three have none.
+
+**Found by.** An independent tester (a model).
