@@ -12,6 +12,7 @@
 #include "cli/home/gone_machines.h"
 #include "cli/home/outdated_nodes.h"
 #include "cli/home/recorded_job.h"
+#include "cli/launch/drained_nodes.h"
 #include "cli/launch/places.h"
 #include "cli/launch/plan.h"
 #include "cli/reach.h"
@@ -191,6 +192,7 @@ Result<bool> recover(const RecoverArguments& options, RecordedJob job) {
     say("no node holds files of {}", record.job != 0 ? "job " + record.name : "an ended job");
   if (!verdict.is_complete) say("if a node will never be back, say so with --gone NODE");
   if (record.job != 0) note_homecoming(record.agents, verdict, setting.question.heirs);
+  if (verdict.is_complete) note_gone_hosts(record.agents, record.job, setting.question.gone_nodes);
   FERRY_TRY(note_outdated_machines(record, stores.all()));
   // The logs stay for the launcher, since the reports that it gets are older than these receipts.
   FERRY_TRY(job.is_served ? agent::home::append_store_log(record.job, agent::home::command_writer,

@@ -4,6 +4,7 @@
 //   at NODE HOST PORT          where either of those has had its agent
 //   away NODE HOST PORT JOB    it was drained, and files have left it
 //   heir NODE HEIR             those have all got their names on HEIR
+//   gone NODE JOB              and that job will bring none back, since `--gone` has named NODE
 //   moved NODE HEIR DIRECTORY  a job from that working directory has begun on HEIR in its place
 //   back NODE                  a job has had it since
 #include "cli/launch/drained_nodes.h"
@@ -23,6 +24,7 @@
 #include "image/proc.h"
 #include "net/callee_state.h"
 #include "net/socket.h"
+#include "protocol/home/store_life.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 #include "scheduler/steps.h"
@@ -38,6 +40,7 @@ struct DrainedNode {
   std::string script;
   protocol::Address address;
   JobId job = 0;
+  bool is_gone = false;
 };
 
 struct DrainRecord {
@@ -73,6 +76,10 @@ DrainRecord read_drains(const std::string& name) {
     if (words.size() == 2 && words[0] == "back") record.nodes.erase(words[1]);
     if (words.size() == 3 && words[0] == "heir" && record.nodes.contains(words[1]))
       record.nodes[words[1]].heir = words[2];
+    if (words.size() == 3 && words[0] == "gone" && record.nodes.contains(words[1])) {
+      DrainedNode& node = record.nodes[words[1]];
+      node.is_gone |= std::to_string(node.job) == words[2] && !node.heir.empty();
+    }
     if (words.size() == 4 && words[0] == "moved" && words[3] == directory)
       record.moved[words[1]] = words[2];
     if (words.size() == 4 && (words[0] == "empty" || words[0] == "wanted"))
@@ -109,11 +116,20 @@ bool has_rebooted(const std::string& name, Launcher launcher) {
 }
 
 // Once `ferry recover` has brought them home, the heir's are no longer the ones that count.
-bool has_files_only_on_heir(const std::string& name, const DrainedNode& node) {
+protocol::home::StoreEntries stores_named_on_heir(const std::string& name,
+                                                  const DrainedNode& node) {
+  if (node.kind != "away" || node.heir.empty()) return {};
   const auto stores =
       image::local::in_time([job = node.job] { return agent::home::read_stores(job); });
-  return !node.heir.empty() && stores &&
-         std::ranges::count(stores->owed(), name, &protocol::home::StoreEntry::first_node) > 0;
+  protocol::home::StoreEntries owed = stores ? stores->owed() : protocol::home::StoreEntries();
+  std::erase_if(owed, [&](const auto& store) { return store.first_node != name; });
+  return owed;
+}
+
+// Such a node bars no launch, although it lacks the files that its job has added.
+bool lacks_only_new_files(const protocol::home::StoreEntries& owed) {
+  return !owed.empty() && std::ranges::none_of(owed, protocol::home::outdates_first_node) &&
+         std::ranges::none_of(owed, protocol::home::awaits_only_seal);
 }
 
 // A refusal shows that the node's kernel runs, but a standing agent must itself answer.
@@ -144,7 +160,12 @@ Heirs find_closed(const DrainRecord& record, const NodeNames& candidates, Launch
     if (node.kind == "empty" && is_own_script(node.script) && !has_rebooted(name, launcher))
       closed.insert(name);
     if (node.kind == "wanted") wanted.push_back(name);
-    if (node.kind == "away" && has_files_only_on_heir(name, node)) away[name] = node.address;
+    const protocol::home::StoreEntries owed = stores_named_on_heir(name, node);
+    if (launcher != Launcher::slurm && (node.is_gone || lacks_only_new_files(owed))) {
+      closed.insert(name);
+    } else if (!owed.empty()) {
+      away[name] = node.address;
+    }
   }
   closed.merge(out_of_service(wanted));
   closed.merge(find_silent(away, launcher));
@@ -267,6 +288,14 @@ void note_heirs_of_drained(const protocol::AgentOptions& agents,
   append_drains(record_name(agents), lines);
 }
 
+void note_gone_hosts(const protocol::AgentOptions& agents, JobId job,
+                     const std::vector<std::string>& nodes) {
+  if (agents.launcher == Launcher::stand_in || agents.launcher == Launcher::slurm) return;
+  std::string lines;
+  for (const std::string& node : nodes) lines += fmt::format("gone {} {}\n", node, job);
+  append_drains(no_allocation, lines);
+}
+
 void avoid_drained_nodes_of_allocation() {
   const std::string allocation = scheduler::own_allocation();
   const DrainRecord record = read_drains(allocation);
@@ -281,7 +310,9 @@ void avoid_drained_nodes_of_allocation() {
 
 void avoid_drained_hosts(Nodes& nodes) {
   DrainRecord record = read_drains(no_allocation);
-  if (nodes.spares == 0 || (record.nodes.empty() && record.moved.empty())) return;
+  if (nodes.spares == 0)
+    std::erase_if(record.nodes, [](const auto& node) { return !node.second.is_gone; });
+  if (record.nodes.empty() && record.moved.empty()) return;
   NodeNames listed;
   for (const Host& host : nodes.hosts) listed.insert(host.name);
   const Heirs closed = find_closed(record, listed, nodes.launcher);
@@ -292,7 +323,13 @@ void avoid_drained_hosts(Nodes& nodes) {
     for (NodeNames seen; closed.contains(heir) && seen.insert(heir).second;) heir = closed.at(heir);
     if (heir == place && record.moved.contains(place)) nodes.heirs_of_drained[place] = place;
     const auto spare = std::ranges::find(spares, heir, &Host::name);
-    if (spare == spares.end()) continue;
+    if (spare == spares.end()) {
+      if (heir != place && !heir.empty() && std::ranges::count(nodes.hosts, heir, &Host::name) == 0)
+        say("{1} has newer local files of {0}'s ranks, which start on {0} since {1} is none of "
+            "this job's spares",
+            place, heir);
+      continue;
+    }
     for (std::vector<Host>& own : nodes.of_parts) {
       exchange_hosts(own, host, *spare);
     }

@@ -33,6 +33,10 @@ class DrainedNodes {
 void note_heirs_of_drained(const protocol::AgentOptions& agents,
                            const protocol::home::Verdict& verdict);
 
+// After `ferry recover --gone`.
+void note_gone_hosts(const protocol::AgentOptions& agents, JobId job,
+                     const std::vector<std::string>& nodes);
+
 // Under Slurm, such nodes count as gone for the rest of the allocation.
 void avoid_drained_nodes_of_allocation();
 
