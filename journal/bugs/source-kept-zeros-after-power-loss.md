@@ -6,8 +6,9 @@
 
 **The cause.** ext4 had journaled the size and times of an append, and not its bytes. The return knows an older version only by those. A move never synced its source, and a drain did so only after its commit.
 
-**The fix.** Each pass syncs the originals of the files that it has sent, before the commit. The first pass does so while the destination syncs its copy, so the freeze grows only by one sync of the files that have changed since. That was not timed.
-The disk may be the reason for the drain. So a failed sync is only logged, a pass waits 3 s at most, and the sync then goes on by itself. A node that loses power before such a slow sync has ended can still keep both versions.
+**The fix.** The originals are synced before the commit. Each pass syncs the closed files that it has sent, the first while the destination syncs its copy. The files that a rank writes are synced in the freeze, beside the copy of its memory. That was not timed.
+The first form synced those in the passes too, and failed `test_a_rank_stays_until_it_can_have_heard_of_a_failed_write`. Its `fsync` took the news of a failed write, which the kernel gives only once, before the move's own check could.
+The disk may be the reason for the drain. So a failed sync is only logged, a freeze waits 3 s at most, and the sync then goes on by itself. A node that loses power before such a slow sync has ended can still keep both versions.
 
 The other remedy was to let the group's version win after a reboot, if the times are those that left. It would not have kept an early copy from appending to the zeros, and a write through a mapping leaves the same traces.
 

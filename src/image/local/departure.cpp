@@ -17,7 +17,6 @@
 #include "image/local/guarded.h"
 #include "image/local/mounted_directories.h"
 #include "image/local/neighbours.h"
-#include "image/local/originals_sync.h"
 #include "image/local/outside_mappers.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
@@ -50,6 +49,7 @@ struct Source {
   Ledger sent_ledger;  // as the destination has it
   // `sender` and `sent_ledger` before the last wave, if that has changed them.
   std::optional<std::pair<TreeSender, Ledger>> before_wave;
+  std::map<std::string, Status> unsynced;  // files that were sent, by their paths
 };
 
 // Whether a name has come or gone at the top since that time. Other users and the agent do that in
@@ -422,7 +422,7 @@ struct Departure::State {
   std::stop_source cut;
   bool leaves_ranks_running = false;  // in the last pass
   std::uint32_t later_waves = 0;      // the destination has got so many, or one less
-  OriginalsSync originals;
+  SyncPatience patience;
   MountedDirectories mounted;
   std::vector<std::string> neighbours;    // see neighbours.h
   std::set<std::string> services;         // those of them that stay, here or earlier
@@ -774,10 +774,27 @@ struct Departure::State {
   }
 
   // A store that all its ranks leave at once does not go home.
-  void sync_originals(const Source& source) {
-    if (is_in_memory(source.top.get()) || (source.stored != nullptr && !leaves_ranks_running))
-      return;
-    originals.start(source.top.get(), source.path, source.sender->sent_paths());
+  bool keeps_originals(const Source& source) const {
+    return source.stored == nullptr || leaves_ranks_running;
+  }
+
+  // A file that a rank writes is left to that rank's capture, or to a pass after its close.
+  void sync_closed_originals(std::span<const int> pids) {
+    const Writers writers = sources->all.empty() ? Writers() : Writers(pids);
+    std::vector<OriginalsSync> syncs;
+    for (Source& source : sources->all) {
+      if (!keeps_originals(source) || is_in_memory(source.top.get())) continue;
+      for (const auto& [path, status] : source.sender->sent_files()) source.unsynced[path] = status;
+      std::vector<std::string> closed;
+      std::erase_if(source.unsynced, [&](const auto& file) {
+        if (writers.may_write(file.second)) return false;
+        closed.push_back(file.first);
+        return true;
+      });
+      syncs.push_back(sync_originals(source.top.get(), std::move(closed)));
+    }
+    patience.renew();
+    for (const OriginalsSync& sync : syncs) patience.wait_for(sync, cut.get_token());
   }
 
   Result<> send_root_again(Stream& stream, Source& source, const WaveFiles& files) {
@@ -793,7 +810,6 @@ struct Departure::State {
     SpoolFeed feed(stream);
     FERRY_TRY(source.sender->send_again(feed, std::move(*pass)));
     FERRY_TRY(send_ledger(feed, source));
-    sync_originals(source);
     return feed.end();
   }
 
@@ -870,8 +886,7 @@ struct Departure::State {
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
-    for (const Source& source : sources->all) sync_originals(source);
-    originals.wait(cut.get_token());
+    sync_closed_originals(pids);
     if (is_last || trees.empty()) return {};
     // The destination's mount may have been silent at first, or lie behind a symbolic link.
     const std::vector<std::string> served =
@@ -958,7 +973,7 @@ struct Departure::State {
 };
 
 Departure::Departure(Scope scope, std::shared_ptr<const Store> store)
-    : state_(std::make_unique<State>(State{std::move(scope), std::move(store)})) {
+    : state_(std::make_unique<State>(std::move(scope), std::move(store))) {
   if (!state_->scope.departures) state_->scope.departures = std::make_shared<Ledgers>();
 }
 
@@ -1017,7 +1032,7 @@ Result<> Departure::capture_for_first_wave(Stream& stream, std::span<const int> 
   return capture(stream, pids);
 }
 
-Result<> Departure::send_again(Stream& stream, const WaveFiles& files) {
+Result<> Departure::send_again(Stream& stream, const WaveFiles& files, std::span<const int> pids) {
   State& state = *state_;
   const auto arrived = FERRY_TRY(receive_message<std::uint32_t>(stream));
   for (Source& source : state.sources->all) {
@@ -1029,8 +1044,17 @@ Result<> Departure::send_again(Stream& stream, const WaveFiles& files) {
   }
   state.later_waves = arrived + 1;
   for (Source& source : state.sources->all) FERRY_TRY(state.send_root_again(stream, source, files));
-  state.originals.wait(state.cut.get_token());
+  state.sync_closed_originals(pids);
   return {};
+}
+
+bool Departure::keeps_original_of(const std::string& path) const {
+  const Source* const source = carries(path) ? state_->sources->source_of(path) : nullptr;
+  return source != nullptr && state_->keeps_originals(*source);
+}
+
+void Departure::wait_for(const OriginalsSync& sync) const {
+  state_->patience.wait_for(sync, state_->cut.get_token());
 }
 
 std::vector<std::string> Departure::roots() const {

@@ -10,6 +10,7 @@
 #include "image/files/file.h"
 #include "image/files/file_id.h"
 #include "image/local/disks.h"
+#include "image/local/originals_sync.h"
 #include "image/local/parted.h"
 #include "image/local/store.h"
 
@@ -72,7 +73,11 @@ class Departure {
   // calls send_again() with its frozen ranks' files, which meets Arrival::receive_again(). That
   // may be repeated after a failure.
   Result<> capture_for_first_wave(Stream& stream, std::span<const int> pids);
-  Result<> send_again(Stream& stream, const WaveFiles& files);
+  Result<> send_again(Stream& stream, const WaveFiles& files, std::span<const int> pids);
+
+  // After capture(), from any thread. The passes leave the files that a rank writes to that rank.
+  bool keeps_original_of(const std::string& path) const;  // which must then be synced
+  void wait_for(const OriginalsSync& sync) const;
 
   // After a pass. These ask no disk, and any thread may call them between passes.
   std::vector<std::string> roots() const;  // that travel; empty if the hosts share every disk

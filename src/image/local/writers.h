@@ -18,6 +18,9 @@ class Writers {
   explicit Writers(std::span<const int> ancestors, bool are_frozen = false);
 
   bool is_mapped(const Status& status) const { return mapped_.contains(status.id.inode); }
+  bool may_write(const Status& status) const {
+    return is_mapped(status) || open_.contains(status.id.inode);
+  }
   std::vector<std::uint64_t> mapped_inodes() const { return {mapped_.begin(), mapped_.end()}; }
 
   // Whether every change to the file after the walk will change its time of change.

@@ -89,6 +89,7 @@ class LocalFiles {
 
   // After capture().
   bool carries(const std::string& path) const;
+  const local::Departure& departure() const { return departure_; }
 
  private:
   Result<> capture_first_wave(Stream& stream);

@@ -58,7 +58,7 @@ def free_waves(rng: Random) -> dict:
 
 @scenario
 def full_waves(rng: Random) -> dict:
-    """Nodes with a large rank for each CPU are drained with no option, which must take no waves while local files travel"""
+    """Nodes with a large rank for each CPU are drained with no option, so that ferry chooses the method"""
     return _GROUPS | {
         "active": 1,
         "cpus": 4,
