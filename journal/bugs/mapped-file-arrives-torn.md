@@ -6,7 +6,7 @@
 
 **Fix.** A file that has a writer is read at the look and again as it is sent, and the digests must agree. It is read at each later look until its writers have gone. Any other file whose time of change has moved is read twice too. The first form searched only below each rank, and so missed a helper that the keeper had adopted.
 
-**Cost.** Such files are read once more for each look. The pause between looks grows with that, so that it takes 1% of a core.
+**Cost.** Such files are read once more for each look. The pause between looks grows with that, so that it takes 5% of a core at most.
 
 **Tests.** `files/mapped-restart-is-old-behind-marker`, `files/ended-mapping-precedes-its-marker`. The long write and the truncation take the same path, and have no case of their own.
 

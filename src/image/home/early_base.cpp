@@ -147,7 +147,11 @@ class BaseReader {
         continue;
       }
       const std::optional<FileState> here = FERRY_TRY(early_.real().stat(copy.path));
-      if (copy.is_used_up && copy.is_new && !given_.after.contains(copy.path)) continue;
+      // The store may have dropped what the script has taken away, and has put back since.
+      if (here && copy.is_used_up && !given_.after.contains(copy.path)) {
+        base_.versions->before.erase(copy.path);
+        continue;
+      }
       if (here) FERRY_TRY(read_present(copy, *here));
       if (!here && copy.present) read_missing(copy);
       if (keeps_outdated_copies && here && !S_ISDIR(here->mode) && !is_up_to_date(copy, given_))

@@ -263,6 +263,7 @@ class EarlyRound {
   // Gives the number of files, without the directories.
   Result<std::size_t> fetch_all(Unit& unit, EarlyRoom& room, EarlyDrafts& drafts) {
     std::vector<const OfferedFile*> files;
+    files.reserve(unit.members.size());
     for (const Wanted& wanted : unit.members) files.push_back(&offer_[wanted.index]);
     const auto directory = root_.open_directory_of(files.front()->path);
     if (!unit.obstacle.empty()) return fail("{}", unit.obstacle);

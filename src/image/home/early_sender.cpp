@@ -23,7 +23,7 @@ constexpr std::uint64_t doubtful_bytes_max = 16 * mebibyte;
 // The other files of an offer are opened by their names.
 constexpr std::size_t held_files_max = 128;
 // A file is sent again no sooner than this rate or this share of the time allows, so that a long
-// history takes little of the network.
+// history takes little of the network. The same share holds for the readings of doubtful files.
 constexpr double early_bytes_per_second = 16 * mebibyte;
 constexpr int pause_per_transfer_time = 20;
 
@@ -55,11 +55,13 @@ Duration time_of_last_step(const local::Status& status, const local::Record& rec
 
 Result<EarlySender::Look> EarlySender::look(std::span<const int> ranks) {
   const Duration began = cpu_time_of_this_thread();
-  search_cpu_time_ = {};
+  search_cpu_time_ = reading_cpu_time_ = {};
   const bool has_news = FERRY_TRY(find_news(ranks));
   if (!has_news) walk_.found.clear();
+  const Duration walk_time =
+      cpu_time_of_this_thread() - began - search_cpu_time_ - reading_cpu_time_;
   return Look{has_news,
-              (cpu_time_of_this_thread() - began - search_cpu_time_) * pause_per_cpu_time};
+              walk_time * pause_per_cpu_time + reading_cpu_time_ * pause_per_transfer_time};
 }
 
 Result<bool> EarlySender::find_news(std::span<const int> ranks) {
@@ -138,8 +140,10 @@ std::optional<EarlySender::Pending> EarlySender::check(const std::string& path,
                                  (writers_.is_mapped(status) && !local::has_true_times(top_.get()));
   if (looks_unchanged && !may_differ_unseen) return std::nullopt;
   if (S_ISREG(status.mode)) {
+    const Duration began = cpu_time_of_this_thread();
     file.digest = file.is_doubtful || looks_unchanged ? read_digest(top_.get(), path, status)
                                                       : offer.digest_on_arrival(now);
+    reading_cpu_time_ += cpu_time_of_this_thread() - began;
   }
   if (!looks_unchanged) return file;
   if (sent == nullptr)
@@ -214,6 +218,12 @@ void EarlySender::note_progress() {
       file.progress = progress_of(open(file).value_or(Fd()).get(), file.state);
     if (!S_ISDIR(file.state.mode) && file.state.changed >= walk_.began)
       file.progress = std::max(file.progress, Progress::growing_slowly);
+    // Only a transfer would show that a mapping is still in use, so two looks must agree first.
+    if (since && !sent->second.is_taken && file.has_digest && sent->second.has_digest &&
+        file.state.size == sent->second.offered.size &&
+        file.state.contents_digest != sent->second.offered.contents_digest &&
+        writers_.is_mapped(walk_.found.at(file.path)))
+      file.progress = std::max(file.progress, Progress::changing);
     if (sent != sent_.end() && sent->second.was_declined && file.obstacle.empty() &&
         Clock::now() < sent->second.next_transfer)
       file.obstacle = "it has just been declined";
@@ -248,7 +258,10 @@ Result<> EarlySender::send(Stream& stream) {
   std::vector<std::string> lost;
   if (knows_all_of(held)) {
     for (const auto& [copy, is_taken_away] : held) {
-      if (!walk_.found.contains(copy.path)) lost.push_back(copy.path);
+      // A walk finds nothing on a disk that fails.
+      if (!walk_.found.contains(copy.path) && !local::open_below(top_.get(), copy.path, O_PATH) &&
+          local::has_vanished(errno))
+        lost.push_back(copy.path);
     }
   } else {
     offer_.clear();

@@ -62,8 +62,9 @@ class EarlySender {
   bool has_offered_ = false;   // this store, or an earlier one
   std::optional<Instant> waiting_since_;  // in vain, for the files to rest
   local::Writers writers_;
-  Instant next_search_;         // for those
-  Duration search_cpu_time_{};  // during this look
+  Instant next_search_;          // for those
+  Duration search_cpu_time_{};   // during this look
+  Duration reading_cpu_time_{};  // likewise
   std::map<std::string, Sent> sent_;
   std::vector<OfferedFile> offer_;
   std::set<std::string> doubtful_;  // of those
