@@ -6,6 +6,8 @@ Under real Slurm, an owner's job asked for one node with 30 s of grace. The whol
 
 ## One allocation for each node
 
+The moment of the split, and the wrapper, have [changed since](the-late-split.md).
+
 | Option | Verdict |
 |---|---|
 | Submit N jobs of one node from the start | ferry would have to turn `--ntasks`, `--nodelist` and the site's defaults into nodes as Slurm does. Two scripts could each get half of their nodes, and wait for ever |

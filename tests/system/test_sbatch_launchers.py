@@ -84,12 +84,13 @@ def test_a_task_farm_after_the_first_launch_uses_every_cpu_once(ferry):
 OTHER_LAUNCHERS = {
     "mpirun": "/usr/bin/mpirun.openmpi -np 4 --mca btl self,tcp sh -c 'hostname >>hosts'",
     "srun": "PATH=/usr/bin srun -N1 -n2 sh -c 'hostname >>hosts'; /usr/bin/srun -N2 -n2 sh -c 'hostname >>hosts'",
+    "option of mpirun": "mpirun --mca btl self,tcp --merge-stderr-to-stdout -np 4 sh -c 'hostname >>hosts'",
     "option": "srun -o task-%t sh -c 'hostname >>hosts'",
 }
 
 
-@pytest.mark.parametrize("launcher", OTHER_LAUNCHERS)
-@pytest.mark.parametrize("sign", ["text", "first launch"])
+@pytest.mark.parametrize("sign, launcher", [("first launch", name) for name in OTHER_LAUNCHERS]
+                         + [("text", name) for name in ("mpirun", "srun", "option")])
 def test_a_script_that_uses_another_launcher_stays_whole(ferry, launcher, sign):
     site = ferry.own(SharedSite(ferry, 2))
     site.users[0].write("helper", OTHER_LAUNCHERS[launcher])
@@ -120,3 +121,16 @@ def test_the_sites_own_program_still_runs_before_each_step(ferry):
     expect_end(site, user, job, "COMPLETED 0:0")
     assert {"/bin/true", "/bin/pwd"} <= set(user.read("steps").split())
     expect_all_chatter(user.read("out").split("\n", 1)[1], 4)
+
+
+def test_a_split_job_waits_for_a_home_that_does_not_answer(ferry):
+    site = ferry.own(SharedSite(ferry, 2))
+    user, job = submit(site, f"set -e; {STAGE}; {PAUSE}; {FETCH}")
+    await_pause(user)
+    (note,) = (user.home / ".ferry").rglob("*.shape")
+    note.chmod(0)
+    (user.home / "stop").touch()
+    wait_until(lambda: "waiting for $FERRY_HOME" in user.read("err") or site.outcome_of(job), "the next launch")
+    note.chmod(0o600)
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == UNMOVED

@@ -8,11 +8,14 @@
 #include <filesystem>
 
 #include "base/installation.h"
+#include "base/log.h"
 #include "base/spawn.h"
 #include "cli/rejoin/seats.h"
 #include "cli/script/job_shape.h"
+#include "cli/script/script_environment.h"
 #include "scheduler/allocation.h"
 #include "scheduler/submission.h"
+#include "scheduler/variables.h"
 
 namespace ferry::cli {
 namespace {
@@ -59,6 +62,18 @@ bool are_all_nodes_in_first() {
          });
 }
 
+void leave_line_to_mpis_launcher(std::span<const std::string> words, const std::string& reason) {
+  std::vector<std::string> line = {scheduler::variable("FERRY_IN_PLACE_OF")};
+  if (line.front().empty() || !is_script_of_ferry_sbatch()) return;
+  // A script with a node of its own would have the ranks there.
+  if (learn_shape() == Shape::split &&
+      !scheduler::nodes_of_terms().contains(scheduler::own_node_name()))
+    return;
+  say("the MPI's own launcher runs this line, so its ranks cannot move: {}", reason);
+  line.insert(line.end(), words.begin(), words.end());
+  say("{}", become(line).error().message);
+}
+
 Result<int> judge_slurms_step(const std::string& program) {
   const scheduler::StepShape step = scheduler::shape_of_new_step();
   const bool is_here = step.nodes == std::set{scheduler::own_node_name()};
@@ -75,8 +90,9 @@ Result<int> judge_slurms_step(const std::string& program) {
 }
 
 Result<> stand_in_for_sbcast(const std::vector<std::string>& words) {
-  if (Result<ShapeNote> note = ShapeNote::open(); note && note->shape() == Shape::undecided)
-    FERRY_TRY(note->write(Shape::staged));
+  if (Result<ShapeNote> note = ShapeNote::open(); note && note->shape() == Shape::undecided) {
+    if (const Result<> noted = note->write(Shape::staged); !noted) say("{}", noted.error().message);
+  }
   if (scheduler::allocation_of_ferry_sbatch().empty()) return become(words);
   const auto copy = scheduler::parse_broadcast(std::span(words).subspan(1));
   if (!copy) {

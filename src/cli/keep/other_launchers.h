@@ -2,6 +2,7 @@
 // not been split. In one that has, they do what they do under sbatch, or the job is cancelled.
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,10 @@ Result<int> judge_slurms_step(const std::string& program);
 
 // The first word is Slurm's own sbcast. Returns only if it fails.
 Result<> stand_in_for_sbcast(const std::vector<std::string>& words);
+
+// In a script of `ferry sbatch`, becomes the launcher that the stand-in for mpirun hides, with a
+// line that ferry cannot read. Returns if that is not possible.
+void leave_line_to_mpis_launcher(std::span<const std::string> words, const std::string& reason);
 
 // An MPI's own launcher starts its daemons with srun.
 bool is_mpis_daemon(const std::string& program);

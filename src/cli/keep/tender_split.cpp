@@ -120,8 +120,10 @@ Result<Tender> request_all_nodes(ShapeNote& note, Fd& errors) {
 }
 
 std::optional<Tender> begin_tending() {
-  ShapeNote note{Fd(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))};
+  Result<ShapeNote> read = ShapeNote::read(Fd(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)));
   dup2(STDOUT_FILENO, STDIN_FILENO);
+  if (!read) return std::nullopt;
+  ShapeNote& note = *read;
   const bool has_own_node = !scheduler::allocation_of_ferry_sbatch().empty();
   Fd errors;
   Result<Tender> tender = (has_own_node ? request_all_nodes : split_job)(note, errors);

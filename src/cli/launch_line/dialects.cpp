@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/text.h"
+#include "cli/keep/other_launchers.h"
 #include "cli/launch_line/srun_stand_in.h"
 #include "cli/launch_line/tables.h"
 #include "scheduler/allocation.h"
@@ -145,6 +146,8 @@ void declare(Syntax& syntax, LaunchLine& line, const OptionTable& table, Spellin
         choose_settings(table, spelling, own_options, syntax.filtered_settings(), line);
         const Result<> read = read_words(table, spelling, own_options, line);
         if (!line.stand_in.srun.empty()) check_line_of_stand_in(line, read);
+        if (!read && words.size() > 2 && words[0] == "--emulate" && words[1] == "auto")
+          leave_line_to_mpis_launcher(std::span(words).subspan(2), read.error().message);
         FERRY_TRY(read);
         return line.own_words;
       });

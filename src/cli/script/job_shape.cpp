@@ -5,9 +5,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "base/installation.h"
 #include "base/log.h"
 #include "base/spawn.h"
+#include "base/timeouts/rejoin.h"
 #include "cli/launch/allocation_notes.h"
 #include "cli/script/script_environment.h"
 #include "scheduler/allocation.h"
@@ -30,6 +33,14 @@ std::string heading(Shape shape, int starts_ago = 0) {
 
 void say_that_job_is_whole(std::string_view reason) {
   say_to_script("the job stays in one allocation, so a preemption ends it: " + std::string(reason));
+}
+
+Result<Fd> lock_shape() {
+  Fd lock = FERRY_TRY(open_allocation_note(scheduler::own_allocation(), "shape-lock"));
+  struct flock all{.l_type = F_WRLCK};
+  if (TEMP_FAILURE_RETRY(fcntl(lock.get(), F_OFD_SETLKW, &all)) != 0)
+    return fail_errno("cannot lock a file in $FERRY_HOME");
+  return lock;
 }
 
 // It leaves at once for a process that is nobody's child, since a script may wait for all of its
@@ -57,26 +68,34 @@ void say_to_script(std::string_view text) {
   if (!write_all(file.get(), as_bytes(fmt::format("ferry: {}\n", text)))) say("{}", text);
 }
 
+// Without its note, a job that has been split would pass for one that has lost nodes.
 Result<ShapeNote> ShapeNote::open() {
   if (!is_script_of_ferry_sbatch()) return ShapeNote();
-  Fd lock = FERRY_TRY(open_allocation_note(scheduler::own_allocation(), "shape-lock"));
-  struct flock all{.l_type = F_WRLCK};
-  // Where the file system has no locks, no launch can have split the job either.
-  if (TEMP_FAILURE_RETRY(fcntl(lock.get(), F_OFD_SETLKW, &all)) != 0)
-    return fail_errno("cannot lock a file in $FERRY_HOME");
-  return ShapeNote(std::move(lock));
+  for (bool has_told = false;; has_told = true) {
+    Result<ShapeNote> note = lock_shape().and_then(read);
+    if (note) return note;
+    const Result<scheduler::Roster> roster = scheduler::await_roster(scheduler::own_allocation());
+    if (roster && roster->members.empty()) return note;
+    if (!has_told) say("waiting for $FERRY_HOME: {}", note.error().message);
+    std::this_thread::sleep_for(timeouts::members_poll_interval);
+  }
 }
 
-ShapeNote::ShapeNote(Fd lock) : lock_(std::move(lock)), shape_(Shape::undecided) {
+Result<ShapeNote> ShapeNote::read(Fd lock) {
   const std::string first = scheduler::own_allocation();
-  const std::string text = read_allocation_note(first, shape_subject);
-  has_waited_in_vain_ = text.starts_with(heading(Shape::splitting, 1));
+  const std::string text = FERRY_TRY(read_allocation_record(first, shape_subject));
+  ShapeNote note;
+  note.lock_ = std::move(lock);
+  note.shape_ = Shape::undecided;
+  note.has_waited_in_vain_ = text.starts_with(heading(Shape::splitting, 1));
   for (const Shape shape : {Shape::staged, Shape::whole, Shape::splitting, Shape::split}) {
-    if (text.starts_with(heading(shape))) shape_ = shape;
+    if (text.starts_with(heading(shape))) note.shape_ = shape;
   }
-  if (shape_ != Shape::splitting && shape_ != Shape::split) return;
-  setenv(scheduler::sbatch_variable, first.c_str(), 1);
-  setenv(scheduler::terms_variable, text.substr(heading(shape_).size()).c_str(), 1);
+  if (note.shape_ == Shape::splitting || note.shape_ == Shape::split) {
+    setenv(scheduler::sbatch_variable, first.c_str(), 1);
+    setenv(scheduler::terms_variable, text.substr(heading(note.shape_).size()).c_str(), 1);
+  }
+  return note;
 }
 
 Result<> ShapeNote::write(Shape shape, const std::string& terms) {
@@ -95,8 +114,7 @@ void ShapeNote::keep_whole(std::string_view reason) {
 Shape learn_shape() {
   if (!scheduler::allocation_of_ferry_sbatch().empty()) return Shape::split;
   const Result<ShapeNote> note = ShapeNote::open();
-  if (!note) return Shape::whole;
-  if (note->is_undecided()) return Shape::undecided;
+  if (!note || note->is_undecided()) return Shape::undecided;
   return note->shape() == Shape::whole ? Shape::whole : Shape::split;
 }
 

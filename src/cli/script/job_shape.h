@@ -22,7 +22,7 @@ class ShapeNote {
   static Result<ShapeNote> open();
 
   // For the process that has got the lock from one that has opened the note.
-  explicit ShapeNote(Fd lock);
+  static Result<ShapeNote> read(Fd lock);
 
   Shape shape() const { return shape_; }
   bool is_undecided() const { return shape_ == Shape::undecided || shape_ == Shape::staged; }

@@ -101,18 +101,18 @@ Limits parse_limits(std::string_view accounts) {
   return limits;
 }
 
+// A partition may have a quality of service of its own.
 Result<Limits> limits_for(std::span<const std::string> options) {
-  const std::string account = slurm::value_of_option(options, "--account=");
-  const std::string quality = slurm::value_of_option(options, "--qos=");
-  if (account.empty()) return Limits();
-  std::vector<std::string> line = {"scontrol",
-                                   "show",
-                                   "assoc_mgr",
-                                   quality.empty() ? "flags=assoc" : "flags=assoc,qos",
-                                   "accounts=" + account,
-                                   "users=" + variable("SLURM_JOB_USER")};
-  if (!quality.empty()) line.push_back("qos=" + quality);
-  return ask_patiently(slurm::command(line)).map(parse_limits);
+  const std::string partition = FERRY_TRY(ask_patiently(slurm::command(
+      {"scontrol", "show", "partition", slurm::value_of_option(options, "--partition=")})));
+  const std::vector<std::string_view> of_partition = values_in(partition, "QoS");
+  const std::string qualities = fmt::format("qos={},{}", slurm::value_of_option(options, "--qos="),
+                                            fmt::join(of_partition, ","));
+  return ask_patiently(
+             slurm::command({"scontrol", "show", "assoc_mgr", "flags=assoc,qos", qualities,
+                             "accounts=" + slurm::value_of_option(options, "--account="),
+                             "users=" + variable("SLURM_JOB_USER")}))
+      .map(parse_limits);
 }
 
 Result<std::string> script_of(const std::string& allocation) {
