@@ -68,6 +68,9 @@ constexpr Duration needless_machine = 10s;
 
 // The interval at which Slurm is asked about all allocations of one script.
 constexpr Duration members_poll_interval = 2s;
+// The interval at which one of a script's members asks the same. With the script's other questions,
+// that stays below the two calls a second that Slurm's rate limit allows a user by default.
+constexpr Duration members_turn = 3s;
 // The interval at which the script's own process asks for its nodes' states. Sites limit such
 // calls.
 constexpr Duration idle_states_interval = 10s;

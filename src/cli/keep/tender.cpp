@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/launch/script_notices.h"
 #include "cli/rejoin/role_files.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
@@ -19,6 +20,16 @@ namespace ferry::cli {
 
 using scheduler::Member;
 using scheduler::Roster;
+
+namespace {
+
+// The next round finds an allocation that has stayed.
+void end_soon(const std::vector<std::string>& allocations) {
+  if (const Result<> ended = scheduler::end_allocations(allocations); !ended)
+    log_warning("scheduler: cannot cancel a job for a node: {}", ended.error().message);
+}
+
+}  // namespace
 
 Result<Tender> Tender::make(std::optional<scheduler::Warning> warning) {
   protocol::JobSpec spec;
@@ -44,8 +55,8 @@ void Tender::tend() {
   has_begun_ = true;
   for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
     const Result<Roster> roster = scheduler::read_roster(first_);
-    if (roster && !roster->has_first) return void(scheduler::end_allocations(roster->all_but("")));
-    if (roster && !roster->is_ending) serve(*roster);
+    if (roster && !roster->has_first && scheduler::end_allocations(roster->all_but(""))) return;
+    if (roster && roster->has_first && !roster->is_ending) serve(*roster);
   }
 }
 
@@ -86,15 +97,13 @@ void Tender::serve(const Roster& roster) {
     if (plan.requests && Clock::now() >= role.next_request) request(name, role, roster);
     // A node that was given back meanwhile may be the only one to come.
     if (plan.successor != nullptr && plan.successor->node.empty() && !role.excluded.empty() &&
-        std::exchange(role.excluded, excluded) != excluded)
-      std::ignore = scheduler::exclude_from(*plan.successor, excluded);
-    if (plan.carries) {
-      carry(name, role);
-    } else if (plan.holder != nullptr && roster.is_running_out(*plan.holder, Clock::now())) {
-      warn(role, *plan.holder);
-    }
+        role.excluded != excluded && scheduler::exclude_from(*plan.successor, excluded))
+      role.excluded = excluded;
+    if (plan.carries) carry(name, role);
+    if (plan.holder != nullptr && roster.is_running_out(*plan.holder, Clock::now()))
+      warn(role, *plan.holder, plan.carries);
   }
-  std::ignore = scheduler::end_allocations(needless);
+  end_soon(needless);
 }
 
 // A member would be paid for as long as it waits for ranks that cannot move.
@@ -108,9 +117,8 @@ void Tender::reap_carrier(const std::string& name, Role& role, const Roster& ros
   if (!roster.is_unsplit(name) || successor == nullptr) return;
   role.stays_in_first = true;
   say("{} stays in the script's allocation, so its preemption ends the job", name);
-  const auto steps = scheduler::ask(scheduler::steps_of(successor->allocation));
-  if (steps && steps->listed.empty() && !steps->is_in_doubt)
-    std::ignore = scheduler::end_allocations({successor->allocation});
+  const auto steps = scheduler::sure_steps_of(successor->allocation, successor->node);
+  if (steps && steps->listed.empty()) end_soon({successor->allocation});
 }
 
 void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan,
@@ -124,7 +132,7 @@ void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& 
         role.holder, name);
   }
   role.holder = holder;
-  role.has_warned = false;
+  role.warned = Warned::not_yet;
   role.noticed_end = never;
 }
 
@@ -154,22 +162,28 @@ void Tender::request(const std::string& name, Role& role, const Roster& roster,
 
 void Tender::carry(const std::string& name, Role& role) {
   if (role.carrier != 0 || Clock::now() < role.next_carry) return;
-  if (!has_begun_) return void(scheduler::end_allocations({role.holder}));  // it has no files yet
+  if (!has_begun_) return end_soon({role.holder});  // it has no files yet
   role.carrier = spawn({{own_executable(), "keep", "--carry", name, "--from",
                          role.holder.empty() ? first_ : role.holder},
                         {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}})
                      .value_or(0);
 }
 
-void Tender::warn(Role& role, const Member& holder) {
+void Tender::warn(Role& role, const Member& holder, bool has_successor) {
   role.noticed_end = std::min(role.noticed_end, Clock::now());
-  if (!has_begun_ || !warning_ || role.has_warned ||
-      Clock::now() < time_to_warn(role.noticed_end, holder.ends_at, warning_->lead))
-    return;
+  if (!has_begun_) return;
+  const EndOfHolder end{role.noticed_end, holder.ends_at, holder.is_preempted, has_successor,
+                        has_refused_drain(holder.allocation)};
+  const Warned next = next_warning(end, warning_, role.warned, Clock::now());
+  if (next == role.warned) return;
+  const scheduler::Warning warning =
+      next == Warned::as_asked ? *warning_ : scheduler::Warning{"TERM"};
   // This comes first, since the signal may end the script, and so this process.
-  say("no node has come in place of {}, which Slurm takes in {:.0f} s; the job gets its signal {}",
-      holder.node, to_seconds(holder.ends_at - Clock::now()), warning_->signal);
-  role.has_warned = scheduler::send_warning(first_, *warning_).has_value();
+  say("{} {}, which Slurm takes in {:.0f} s; the job gets {} signal {}",
+      end.is_refused ? "the ranks cannot leave" : "no node has come in place of", holder.node,
+      to_seconds(holder.ends_at - Clock::now()), next == Warned::as_asked ? "its" : "the",
+      warning.signal);
+  if (scheduler::send_warning(first_, warning)) role.warned = next;
 }
 
 }  // namespace ferry::cli
