@@ -169,7 +169,7 @@ struct FirstNode {
 struct Hello {
   Permit permit{};   // for an agent that has not served the caller's job, nor was started for it
   std::string node;  // the name of the node that is called
-  bool is_early = false;  // as in Bring; the callee may leave at any time
+  bool is_early = false;  // see Bring::early_root; the callee may leave at any time
 };
 
 // For the files that a copy lacks, before a node is given up. Gathered::old_files names some.
@@ -257,7 +257,7 @@ struct Bring {
   std::vector<RankEpoch> ranks;  // of the copy, if this is all of it and the holder would keep none
   ReceiptOrder receipts;
   HealthCheck health_check;  // the Gather's
-  bool is_early = false;     // the job runs, and these are early copies; Summary::paths answers
+  std::string early_root;    // if the job runs, and these are early copies of files in that root
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream
