@@ -54,7 +54,8 @@ TEST_F(UncopiedFiles, WithoutACopyEveryFileCounts) {
 TEST_F(UncopiedFiles, AnEarlyCopyCountsOnlyOnceItIsWrittenAgain) {
   write("output");
   const FileState state{.modified = status_at(AT_FDCWD, root + "/output").value().times.modified};
-  ASSERT_TRUE(write_early_list(root, 1, {.copies = {{.path = "output", .present = state}}}));
+  const Fd top = open_file(root, O_RDONLY | O_DIRECTORY).value();
+  ASSERT_TRUE(write_early_list(top.get(), 1, {.copies = {{.path = "output", .present = state}}}));
   EXPECT_THAT(find(), testing::IsEmpty());
   std::filesystem::last_write_time(root + "/output", {});
   EXPECT_THAT(find(), testing::ElementsAre(root + "/output"));
