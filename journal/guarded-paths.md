@@ -20,12 +20,13 @@ None but the last was built, so the others have counts from reading and no timin
 ## The rule
 
 A name is exposed if another user owns its directory, or may write there and no sticky bit protects the name. All that lies below an exposed name is exposed too, since a whole directory can be renamed into place with its links.
-Root and the owner of `/` count as trusted. The second matters in a user namespace, where root's files show as `nobody`'s.
+Root counts as trusted, and so does its group if the directory has no ACL. In a user namespace root's files show as `nobody`'s, like every other user's, so there only `/` itself is trusted.
 
-An exposed link is never followed. An exposed store must be the user's, and closed to writes by others. An exposed root with a new identity must have the old owner and no wider mode.
+An exposed link is never followed. An exposed store must be the user's, and closed to writes by others. An exposed root with a new identity must have the old owner and no wider mode. If it is new, or another node's, ferry narrows its mode.
 On a path that is not exposed nothing has changed, so a prolog may still make `/scratch/USER` anew with any mode.
 
 ## Wrong guesses
 
 - The first test of a swapped store put a link in its place, and passed on the released code too. The check for damage had stopped the return, by luck. Seven empty files in a real directory get past that check.
 - A directory of the user's own seemed a safe stand-in for the root. But root may have an older private directory in her home, which she can rename into place. So a directory with another owner than the old one must be younger than the job.
+- An independent tester (a model) then [broke the first form in five ways](bugs/guard-refuses-plain-use.md). Three were plain use that it refused.

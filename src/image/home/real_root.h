@@ -8,6 +8,6 @@ namespace ferry::image::home {
 // Makes a root that is missing, with the rights that it had. An error if another user can have put
 // the directory there, and it would give the files to other people than the true one.
 Result<RealFiles> open_real_root(const std::string& root, const Versions& versions,
-                                 Duration job_started);
+                                 const Circumstances& given);
 
 }  // namespace ferry::image::home

@@ -187,7 +187,7 @@ Result<Plan> plan_and_carry_out(const std::string& root, const Versions& version
   circumstances.half_written.merge(rewrites.read());
   std::vector<Clash> renames;
   for (int attempt = 1;;) {
-    const RealFiles real = FERRY_TRY(open_real_root(root, versions, circumstances.job_started));
+    const RealFiles real = FERRY_TRY(open_real_root(root, versions, circumstances));
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real));
     join_renames(renames, plan);
     needs_steps |= !plan.steps.empty() || !plan.clashes.empty();

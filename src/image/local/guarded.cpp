@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <deque>
@@ -21,9 +22,16 @@ constexpr int followed_links_max = 40;  // as in the kernel
 struct Reached {
   Fd place;
   uid_t owner = 0;
+  gid_t group = 0;
   mode_t mode = 0;
 
-  bool is_open_to_others() const { return (mode & (S_IWGRP | S_IWOTH)) != 0; }
+  // With an ACL, the group's bits stand for the users that it names too.
+  bool is_open_to_others() const {
+    if ((mode & S_IWOTH) != 0) return true;
+    if ((mode & S_IWGRP) == 0) return false;
+    return group != 0 ||
+           getxattr(path_to(place.get()).c_str(), "system.posix_acl_access", nullptr, 0) >= 0;
+  }
 };
 
 // A directory or a symbolic link. O_DIRECTORY wakes an automounter. No file server is asked.
@@ -33,10 +41,10 @@ std::optional<Reached> reach_name(int directory, const std::string& name) {
   if (!place && errno == ENOTDIR) place.reset(openat(directory, name.c_str(), flags));
   struct statx found{};
   if (!place || statx(place.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
-                      STATX_TYPE | STATX_MODE | STATX_UID, &found) != 0)
+                      STATX_TYPE | STATX_MODE | STATX_UID | STATX_GID, &found) != 0)
     return std::nullopt;
   if (S_ISDIR(found.stx_mode) || S_ISLNK(found.stx_mode))
-    return Reached{std::move(place), found.stx_uid, found.stx_mode};
+    return Reached{std::move(place), found.stx_uid, found.stx_gid, found.stx_mode};
   errno = ENOTDIR;
   return std::nullopt;
 }
@@ -48,7 +56,6 @@ class GuardedWalk {
 
   Result<GuardedDirectory> run() {
     FERRY_TRY(go_on_at("/"));
-    system_owner_ = here_.owner;
     FERRY_TRY(path_.starts_with('/') ? Result<>() : go_on_at("."));
     take_up(path_);
     while (!names_.empty()) {
@@ -64,6 +71,7 @@ class GuardedWalk {
     std::optional<Reached> reached = reach_name(AT_FDCWD, start);
     if (!reached) return fail_errno("cannot open {}", path_);
     here_ = std::move(*reached);
+    is_at_top_ = *start == '/';
     return {};
   }
 
@@ -72,14 +80,12 @@ class GuardedWalk {
     for (const std::string_view name : names | std::views::reverse) names_.emplace_front(name);
   }
 
-  // In a user namespace, root's files have another number.
-  bool is_trusted(uid_t user) const {
-    return user == geteuid() || user == 0 || user == system_owner_;
-  }
+  static bool is_trusted(uid_t user) { return user == geteuid() || user == 0; }
 
+  // In a user namespace, root may have the same number as all other users. Only / is surely root's.
   bool can_be_replaced(const Reached& entry) const {
     const bool is_sticky = (here_.mode & S_ISVTX) != 0;
-    return !is_trusted(here_.owner) ||
+    return !(is_at_top_ || is_trusted(here_.owner)) ||
            (here_.is_open_to_others() && !(is_sticky && is_trusted(entry.owner)));
   }
 
@@ -91,15 +97,24 @@ class GuardedWalk {
     if (!entry) return fail_errno("cannot open {}", path_);
     is_exposed_ |= can_be_replaced(*entry);
     if (S_ISLNK(entry->mode)) return follow(name, *entry);
-    if (is_exposed_ && name.starts_with(store_prefix) &&
-        (entry->owner != geteuid() || entry->is_open_to_others()))
-      return refuse(EPERM, name, "is not the directory that ferry has made");
+    if (is_exposed_ && name.starts_with(store_prefix)) FERRY_TRY(check_store(name, *entry));
     here_ = std::move(*entry);
+    is_at_top_ = false;
     return {};
   }
 
+  // No other directory of the user's is unreadable to its owner, so such a one is a true store that
+  // the user has opened, as by `chmod -R g+w`.
+  Result<> check_store(const std::string& name, const Reached& store) const {
+    if (store.owner != geteuid())
+      return refuse(EPERM, name, "is another user's", "put the true directory back");
+    if ((store.mode & S_IRUSR) == 0 || !store.is_open_to_others()) return {};
+    return refuse(EPERM, name, "may be written by others", "if you have done that, run chmod go-w");
+  }
+
   Result<> follow(const std::string& name, const Reached& link) {
-    if (is_exposed_) return refuse(ELOOP, name, "is a symbolic link");
+    if (is_exposed_)
+      return refuse(ELOOP, name, "is a symbolic link", "put the true directory back");
     errno = ELOOP;
     const std::string target =
         ++followed_links_ <= followed_links_max ? link_target_at(link.place.get(), "") : "";
@@ -108,11 +123,11 @@ class GuardedWalk {
     return target.starts_with('/') ? go_on_at("/") : Result<>();
   }
 
-  Result<> refuse(int error_number, const std::string& name, std::string_view fault) const {
+  Result<> refuse(int error_number, const std::string& name, std::string_view fault,
+                  std::string_view remedy) const {
     return tl::unexpected(
-        Error{fmt::format("cannot open {}: {} {}, and another user can have put it there; put the "
-                          "true directory back",
-                          path_, name, fault),
+        Error{fmt::format("cannot open {}: {} {}, and another user can have put it there; {}",
+                          path_, name, fault, remedy),
               error_number});
   }
 
@@ -120,7 +135,7 @@ class GuardedWalk {
   std::optional<mode_t> missing_mode_;
   std::deque<std::string> names_;  // yet to be opened
   Reached here_;
-  uid_t system_owner_ = 0;
+  bool is_at_top_ = false;
   bool is_exposed_ = false;
   int followed_links_ = 0;
 };

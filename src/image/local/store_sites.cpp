@@ -10,6 +10,7 @@
 #include "base/hang_watch.h"
 #include "base/random.h"
 #include "image/local/covers.h"
+#include "image/local/guarded.h"
 #include "image/local/left_stores.h"
 #include "image/local/paths.h"
 #include "image/local/root_links.h"
@@ -29,6 +30,8 @@ int refusal_of_names_in(const std::string& directory) {
 
 bool takes_a_store(const std::string& directory, SiteProbe probe) {
   if (refusal_of_names_in(directory) != 0) return false;
+  const Result<GuardedDirectory> reached = reach_guarded(directory);
+  if (!reached && reached.error().error_number == ELOOP) return false;
   if (probe == SiteProbe::rights_only) return true;
   const std::string trial = trial_store_in(directory);
   return mkdir(trial.c_str(), 0) == 0 ? rmdir(trial.c_str()) == 0 : errno == ENOENT;

@@ -91,8 +91,21 @@ TEST_F(GuardedPath, AnotherDirectoryIsTheRootOnlyIfItLetsInNobodyMore) {
     const fs::path root = make(above / "root", 0750);
     const home::Versions versions = versions_of(root);
     fs::rename(root, above / "old");
-    EXPECT_TRUE(home::open_real_root(make(root, 0700), versions, {}));
-    EXPECT_EQ(home::open_real_root(make(root, 0755), versions, {}).has_value(), above == closed_);
+    const home::Circumstances later{.job_started = Duration::max()};
+    EXPECT_TRUE(home::open_real_root(make(root, 0700), versions, later));
+    EXPECT_EQ(home::open_real_root(make(root, 0755), versions, later).has_value(),
+              above == closed_);
+  }
+}
+
+TEST_F(GuardedPath, ANewDirectoryOrAnotherNodesIsClosedAsFarAsTheRootWas) {
+  const fs::path root = make(open_ / "root", 0750);
+  const home::Versions versions = versions_of(root);
+  fs::rename(root, open_ / "old");
+  const home::Circumstances spare{.site = home::Site::foreign, .job_started = Duration::max()};
+  for (const home::Circumstances& given : {home::Circumstances(), spare}) {
+    EXPECT_TRUE(home::open_real_root(make(root, 0775), versions, given));
+    EXPECT_EQ(fs::status(root).permissions(), fs::perms(0750));
   }
 }
 
