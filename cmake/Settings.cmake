@@ -47,6 +47,8 @@ if(CCACHE)
   # header, in which `#pragma once` no longer knows that file.
   set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_SLOPPINESS=pch_defines,time_macros CCACHE_DEPEND=1 ${CCACHE})
   add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,Clang>:SHELL:-Xclang -fno-pch-timestamp>")
+  # ccache leaves a precompiled header out of an object's key if that changes during the compilation.
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-fpch-deps>)
 endif()
 
 find_package(Threads REQUIRED)

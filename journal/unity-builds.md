@@ -69,5 +69,7 @@ So a batch of two short files took 8 to 14 s, and about half of all batches had 
 - **One clash was a true bug.** Two different classes were both called `ferry::image::Finding`, which breaks the rule of one definition. No harm from it is known.
 - **A batch can change what a name means.** `Hello` in `agent/home` meant the protocol's message, until a neighbour included the agent's own. That did not compile, but two functions with one name and like parameters could. clang-tidy still reads each source alone, and `-Wunused-function` shows a private function that has lost its last caller.
 - **ccache gave an outdated precompiled header.** After an edit of only a comment, its preprocessor mode returned the old one. GCC recognises a file with `#pragma once` by its checksum, and so included it again, with "redefinition" errors. ccache now goes by the sources.
+- **ccache gave an object with an old layout of a class,** and every drain crashed its agent. One of 13 entries in that batch's manifest lacked the precompiled header, and GCC lists none of the headers within that.
+  A small trial gives the same if the precompiled header is newer than the start of the compilation, as with two builds in one directory. With `-fpch-deps` GCC lists them all, and the trial passes.
 - **ccache shares little between two checkouts,** since a batch names its sources by absolute paths.
 - **clang took a dozen local names for shadows** of a neighbour's private ones. Only GCC now warns of shadows.
