@@ -841,8 +841,9 @@ class FullNode : public Drain {
                                .needs_local_files = have_own_disks};
     }
     advance();
-    return !take<CloseGate>().empty() ||
-           std::ranges::count(take<SteerMove>(), SteerMove::Kind::release, &SteerMove::kind) > 0;
+    if (have_own_disks && !spec.independent_ranks) return !take<CloseGate>().empty();
+    EXPECT_THAT(take<CloseGate>(), IsEmpty());
+    return std::ranges::count(take<SteerMove>(), SteerMove::Kind::release, &SteerMove::kind) > 0;
   }
 
   bool have_own_disks = false;
