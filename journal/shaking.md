@@ -21,3 +21,15 @@ The first version held only the one transfer, as an armed point does, while its 
 A delay now stops the whole thread.
 
 Cases that are listed as open bugs count as ordinary ones here, so that a fix can be shaken before the list changes.
+
+## The first pass
+
+At 0.4.0, on a new machine with Linux 7.3, the tests of up to 8 CPU seconds ran once each with delays, about 20 at a time on four CPUs. Of about 3,650, 20 failed.
+
+| Failures | Cause | Change |
+|---|---|---|
+| 3 | The kernel always uses huge pages of 16 KiB, which [ferry did not count](bugs/peak-on-small-huge-pages.md). Each would have failed every whole run there | Fixed in ferry |
+| 2 | A delay for each of thousands of files | Delays get rarer |
+| 15 | The trial's own set-up, which had no network and only a part of the build | None |
+
+No rare failure showed, so one run of each short test is too little to find one. Of the tests that compute more, 140 on memory, files and moves ran starved but without delays, and passed. The other 400 or so are not yet shaken.
