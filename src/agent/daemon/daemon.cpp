@@ -279,7 +279,7 @@ void Daemon::handle_home(const net::Callee& callee, ConnectionPointer connection
     return connection->send(net::Topic::home, home::Message(home::Refused{objection->reason}));
   home_.adopt(std::move(connection), {callee.job, key_.for_job(callee.job)}, *hello);
   show_return_duty();
-  is_done_ |= is_its_job && !job_;  // it was started for this caller
+  is_done_ |= is_its_job && !job_ && !hello->is_early;  // it was started for this caller
 }
 
 void Daemon::consider(const net::Callee& callee, ConnectionPointer connection,

@@ -10,7 +10,7 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/rejoin/old_files.h"
+#include "cli/launch/script_notices.h"
 #include "cli/rejoin/role_files.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
@@ -20,6 +20,16 @@ namespace ferry::cli {
 
 using scheduler::Member;
 using scheduler::Roster;
+
+namespace {
+
+// The next round finds an allocation that has stayed.
+void end_soon(const std::vector<std::string>& allocations) {
+  if (const Result<> ended = scheduler::end_allocations(allocations); !ended)
+    log_warning("scheduler: cannot cancel a job for a node: {}", ended.error().message);
+}
+
+}  // namespace
 
 Result<Tender> Tender::make(std::optional<scheduler::Warning> warning) {
   protocol::JobSpec spec;
@@ -32,65 +42,35 @@ Result<Tender> Tender::make(std::optional<scheduler::Warning> warning) {
   tender.warning_ = std::move(warning);
   for (const protocol::NodeSpec& node : spec.nodes)
     tender.roles_[node.name].cpus = node.allocated_cpus;
-  tender.locks_.emplace(tender.first_);
+  tender.locks_.emplace(tender.first_).mark_tender();
   return tender;
 }
 
 void Tender::forget_earlier_starts() const {
-  for (const auto& [name, role] : roles_) forget_files_of(first_, name);
-}
-
-// The requests come first, so that they are in the queue when their nodes become free.
-Result<> Tender::split() {
-  const Roster before = FERRY_TRY(scheduler::read_roster(first_));
-  const std::string own = scheduler::own_node_name();
-  for (auto& [name, role] : roles_) {
-    if (name != own) request(name, role, before, name);
-    if (role.request_delay != Duration()) return fail("Slurm refuses an allocation for {}", name);
-  }
-  if (before.first.size() > 1) FERRY_TRY(scheduler::ask(scheduler::shrink(first_, {own})));
-  const Instant began = Clock::now();
-  Instant patience = began + timeouts::own_node_wait;
-  for (Instant limit = began + timeouts::all_nodes_wait;;
-       std::this_thread::sleep_for(std::clamp<Duration>(
-           (Clock::now() - began) / 8, timeouts::borrow_retry_min, timeouts::borrow_retry_max))) {
-    const Result<Roster> roster = scheduler::read_roster(first_);
-    if (!roster) continue;
-    const auto has_machine = [&](const auto& role) {
-      return roster->first.contains(role.first) || roster->holder_of(role.first) != nullptr;
-    };
-    if (std::ranges::all_of(roles_, has_machine)) return {};
-    if (Clock::now() > patience) {
-      patience = never;
-      say("the script waits, since Slurm has not given all of its nodes again");
-      std::ignore = scheduler::end_allocations(roster->waiting());
-    } else if (Clock::now() > limit) {
-      limit = never;
-      // Two scripts may each hold nodes for which the other waits.
-      say("other jobs have got some of the nodes first, so this one is requeued");
-      std::ignore = scheduler::requeue(first_);
-    } else {
-      serve(*roster);
-    }
-  }
+  if (const Result<> noted = add_to_role_record(first_, RoleRecord::start()); !noted)
+    say("{}", noted.error().message);
 }
 
 void Tender::tend() {
   has_begun_ = true;
   for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
     const Result<Roster> roster = scheduler::read_roster(first_);
-    if (roster && !roster->has_first) return void(scheduler::end_allocations(roster->all_but("")));
-    if (roster && !roster->is_ending) serve(*roster);
+    if (roster && !roster->has_first && scheduler::end_allocations(roster->all_but(""))) return;
+    if (roster && roster->has_first && !roster->is_ending) serve(*roster);
   }
 }
 
-std::set<std::string> Tender::find_leaving(const Roster& roster) const {
+std::set<std::string> Tender::find_leaving(const Roster& roster) {
   const std::set<std::string> machines = machines_of(roster);
-  auto states = scheduler::ask(scheduler::states_of(std::vector(machines.begin(), machines.end())))
-                    .value_or(scheduler::ByNode<scheduler::NodeState>());
+  if (machines != asked_about_ || Clock::now() >= next_states_) {
+    states_ = scheduler::ask(scheduler::states_of(std::vector(machines.begin(), machines.end())))
+                  .value_or(scheduler::ByNode<scheduler::NodeState>());
+    asked_about_ = machines;
+    next_states_ = Clock::now() + timeouts::idle_states_interval;
+  }
   std::set<std::string> leaving;
   for (const Member& member : roster.members) {
-    const scheduler::NodeState& state = states[member.node];
+    const scheduler::NodeState& state = states_[member.node];
     if (state.is_draining || state.is_failing || state.awaits_reboot ||
         roster.is_running_out(member, Clock::now()))
       leaving.insert(member.allocation);
@@ -102,26 +82,28 @@ std::set<std::string> Tender::find_leaving(const Roster& roster) const {
 }
 
 void Tender::serve(const Roster& roster) {
+  const Result<RoleRecord> record = read_role_record(first_);
+  if (!record) return;
   const std::set<std::string> leaving = find_leaving(roster);
   const std::vector<std::string> excluded = excluded_machines(roster);
   std::vector<std::string> needless = roster.doubles;
   for (auto& [name, role] : roles_) {
     reap_carrier(name, role, roster);
-    const RolePlan plan = plan_role(roster, name, leaving, locks_->is_free(name));
-    follow_holder(name, role, plan);
+    const protocol::borrow::RoleFiles files = record->files_of(name);
+    const bool is_free = locks_->is_free(name) && role.carrier == 0;
+    const RolePlan plan = plan_role(roster, name, leaving, is_free, files.holder.allocation);
+    follow_holder(name, role, plan, files);
     needless.insert(needless.end(), plan.needless.begin(), plan.needless.end());
     if (plan.requests && Clock::now() >= role.next_request) request(name, role, roster);
     // A node that was given back meanwhile may be the only one to come.
     if (plan.successor != nullptr && plan.successor->node.empty() && !role.excluded.empty() &&
-        std::exchange(role.excluded, excluded) != excluded)
-      std::ignore = scheduler::exclude_from(*plan.successor, excluded);
-    if (plan.carries) {
-      carry(name, role);
-    } else if (plan.holder != nullptr && roster.is_running_out(*plan.holder, Clock::now())) {
-      warn(role, *plan.holder);
-    }
+        role.excluded != excluded && scheduler::exclude_from(*plan.successor, excluded))
+      role.excluded = excluded;
+    if (plan.carries) carry(name, role);
+    if (plan.holder != nullptr && roster.is_running_out(*plan.holder, Clock::now()))
+      warn(role, *plan.holder, plan.carries);
   }
-  std::ignore = scheduler::end_allocations(needless);
+  end_soon(needless);
 }
 
 // A member would be paid for as long as it waits for ranks that cannot move.
@@ -135,28 +117,27 @@ void Tender::reap_carrier(const std::string& name, Role& role, const Roster& ros
   if (!roster.is_unsplit(name) || successor == nullptr) return;
   role.stays_in_first = true;
   say("{} stays in the script's allocation, so its preemption ends the job", name);
-  const auto steps = scheduler::ask(scheduler::steps_of(successor->allocation));
-  if (steps && steps->listed.empty() && !steps->is_in_doubt)
-    std::ignore = scheduler::end_allocations({successor->allocation});
+  const auto steps = scheduler::sure_steps_of(successor->allocation, successor->node);
+  if (steps && steps->listed.empty()) end_soon({successor->allocation});
 }
 
-void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan) {
+void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan,
+                           const protocol::borrow::RoleFiles& files) {
   const std::string holder = plan.holder != nullptr ? plan.holder->allocation : "";
   if (holder == role.holder) return;
-  if (!role.holder.empty() && allocation_with_files(first_, name) == role.holder) {
+  if (!role.holder.empty() && files.holder.allocation == role.holder) {
     say("Slurm's job {} for {} has ended with its local files, so a later run with ranks there "
         "will "
         "cancel this job",
         role.holder, name);
   }
   role.holder = holder;
-  role.has_warned = false;
+  role.warned = Warned::not_yet;
   role.noticed_end = never;
 }
 
 std::vector<std::string> Tender::excluded_machines(const Roster& roster) const {
-  std::set<std::string> names = machines_of(roster);
-  names.merge(barred_machines(first_));
+  std::set<std::string> names = machines_to_exclude(first_, roster);
   names.insert(terms_.excluded.begin(), terms_.excluded.end());
   return {names.begin(), names.end()};
 }
@@ -181,22 +162,28 @@ void Tender::request(const std::string& name, Role& role, const Roster& roster,
 
 void Tender::carry(const std::string& name, Role& role) {
   if (role.carrier != 0 || Clock::now() < role.next_carry) return;
-  if (!has_begun_) return void(scheduler::end_allocations({role.holder}));  // it has no files yet
+  if (!has_begun_) return end_soon({role.holder});  // it has no files yet
   role.carrier = spawn({{own_executable(), "keep", "--carry", name, "--from",
                          role.holder.empty() ? first_ : role.holder},
                         {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}})
                      .value_or(0);
 }
 
-void Tender::warn(Role& role, const Member& holder) {
+void Tender::warn(Role& role, const Member& holder, bool has_successor) {
   role.noticed_end = std::min(role.noticed_end, Clock::now());
-  if (!has_begun_ || !warning_ || role.has_warned ||
-      Clock::now() < time_to_warn(role.noticed_end, holder.ends_at, warning_->lead))
-    return;
+  if (!has_begun_) return;
+  const EndOfHolder end{role.noticed_end, holder.ends_at, holder.is_preempted, has_successor,
+                        has_refused_drain(holder.allocation)};
+  const Warned next = next_warning(end, warning_, role.warned, Clock::now());
+  if (next == role.warned) return;
+  const scheduler::Warning warning =
+      next == Warned::as_asked ? *warning_ : scheduler::Warning{"TERM"};
   // This comes first, since the signal may end the script, and so this process.
-  say("no node has come in place of {}, which Slurm takes in {:.0f} s; the job gets its signal {}",
-      holder.node, to_seconds(holder.ends_at - Clock::now()), warning_->signal);
-  role.has_warned = scheduler::send_warning(first_, *warning_).has_value();
+  say("{} {}, which Slurm takes in {:.0f} s; the job gets {} signal {}",
+      end.is_refused ? "the ranks cannot leave" : "no node has come in place of", holder.node,
+      to_seconds(holder.ends_at - Clock::now()), next == Warned::as_asked ? "its" : "the",
+      warning.signal);
+  if (scheduler::send_warning(first_, warning)) role.warned = next;
 }
 
 }  // namespace ferry::cli

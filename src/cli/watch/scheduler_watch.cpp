@@ -7,9 +7,11 @@
 #include "base/hostlist.h"
 #include "base/installation.h"
 #include "base/log.h"
+#include "base/loss.h"
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/launch/script_notices.h"
 #include "cli/status/inquiry.h"
 #include "scheduler/members.h"
 
@@ -52,7 +54,13 @@ void SchedulerWatch::poll_later() {
                    [this] { poll(); });
 }
 
+// Sites limit a user's calls, so the nodes' states are not read as often as the members' ends.
 void SchedulerWatch::poll() {
+  if (has_members() && Clock::now() < next_states_) {
+    if (!has_job_ended_) react({});
+    return poll_later();
+  }
+  next_states_ = Clock::now() + timeouts::watch_poll_interval;
   Nodes all(nodes_.size());
   std::iota(all.begin(), all.end(), 0);
   std::erase_if(all, [this](NodeId id) { return spec_.nodes[id].is_vacant(); });
@@ -212,9 +220,22 @@ void SchedulerWatch::note_state(NodeId id, const scheduler::NodeState& state) {
   if (allocations_.take_handed_back(id) || returns) node.actions = {};
 }
 
-void SchedulerWatch::report_down_nodes(std::span<const protocol::NodeView> views) {
+// Under `ferry sbatch` a node is kept until the files under its own paths have been carried, so
+// those of exited ranks need not fail its drain.
+void SchedulerWatch::note_ranks(NodeId id, const protocol::NodeSummary& report) {
+  Node& node = nodes_[id];
+  const bool is_carried = !scheduler::allocation_of_ferry_sbatch().empty() &&
+                          !report.ranks.empty() && report.running() == 0 &&
+                          std::ranges::none_of(report.ranks, &protocol::RankSpan::has_store);
+  if (is_carried && !node.has_only_exited && node.actions.next_drain != never)
+    node.actions.next_drain = {};
+  node.has_only_exited = is_carried && (node.has_only_exited || node.actions.next_drain != never);
+}
+
+void SchedulerWatch::on_view(std::span<const protocol::NodeView> views) {
   protocol::NodesDown down;
   for (NodeId id = 0; id < views.size(); ++id) {
+    note_ranks(id, views[id].report);
     if (nodes_[id].state.is_down && !views[id].in_touch) down.nodes.push_back(id);
   }
   const auto root = std::ranges::find_if(views, [](const protocol::NodeView& view) {
@@ -252,11 +273,14 @@ void SchedulerWatch::drain(const Nodes& nodes) {
   // A drain that waits for a borrowed machine has to be called off if its node is resumed.
   for (const NodeId node : nodes) {
     nodes_[node].actions = {true, never, spec_.rejoin_config.borrows ? Clock::now() : never};
+    note_refusal(node, false);
   }
   Programs::Arguments arguments = ferry_arguments("drain", nodes);
   arguments.insert(
       arguments.end(),
       {"--stay-on", "--reason", splits ? "another has come for it" : "Slurm wants the node back"});
+  if (std::ranges::all_of(nodes, [this](NodeId id) { return nodes_[id].has_only_exited; }))
+    arguments.push_back(fmt::format("--accept={}", name_of(Loss::exited_files)));
   if (const Instant end = nodes_[nodes.front()].ends_at; end != never && end > Clock::now())
     arguments.push_back(fmt::format("--deadline={:.3f}", to_seconds(end - Clock::now())));
   programs_.run(std::move(arguments), [this, nodes, names = names_of(nodes)](const auto& output) {
@@ -273,12 +297,21 @@ void SchedulerWatch::drain(const Nodes& nodes) {
                  .next_undrain = Clock::now(),
                  .is_relieved = actions.is_relieved};
       if (output && !nodes_[node].state.in_service) hand_back(node);
+      note_refusal(node, !output);
       nodes_[node].has_refused_split |= nodes_[node].splits && !output;
       tries_again = !output && !nodes_[node].splits;
     }
     if (tries_again) return say("trying again in {:g} s", to_seconds(timeouts::slurm_drain_retry));
     allocations_.advance({});
   });
+}
+
+// `ferry keep --tend` then passes Slurm's warnings on, which the member's agent has ignored.
+void SchedulerWatch::note_refusal(NodeId id, bool is_refused) {
+  if (nodes_[id].ends_at == never || std::exchange(nodes_[id].is_refused, is_refused) == is_refused)
+    return;
+  if (const Result<> noted = note_refused_drain(spec_.nodes[id].allocation, is_refused); !noted)
+    log_warning("scheduler: cannot note a refused drain: {}", noted.error().message);
 }
 
 void SchedulerWatch::undrain(const Nodes& nodes) {

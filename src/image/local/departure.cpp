@@ -14,6 +14,7 @@
 #include "image/local/closed_view.h"
 #include "image/local/credentials.h"
 #include "image/local/draft_room.h"
+#include "image/local/guarded.h"
 #include "image/local/mounted_directories.h"
 #include "image/local/neighbours.h"
 #include "image/local/outside_mappers.h"
@@ -24,8 +25,10 @@
 #include "image/local/removal_times.h"
 #include "image/local/root_links.h"
 #include "image/local/seal.h"
+#include "image/local/spool.h"
 #include "image/local/store_sites.h"
 #include "image/local/tree_sender.h"
+#include "image/local/uncopied_files.h"
 #include "image/local/unused_disks.h"
 #include "image/local/view.h"
 #include "image/proc.h"
@@ -45,6 +48,9 @@ struct Source {
   std::optional<TreeSender> sender;
   Ledger ledger;       // as it was before the last walk
   Ledger sent_ledger;  // as the destination has it
+  // `sender` and `sent_ledger` before the last wave, if that has changed them.
+  std::optional<std::pair<TreeSender, Ledger>> before_wave;
+  std::map<std::string, Status> unsynced;  // files that were sent, by their paths
 };
 
 // Whether a name has come or gone at the top since that time. Other users and the agent do that in
@@ -270,7 +276,7 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
     if (is_stored) FERRY_TRY(check_intact(*source.stored));
     source.rules = rules_for(source, sources);
     source.top = FERRY_TRY(
-        open_file(is_stored ? source.stored->tree() : source.rules.root, O_PATH | O_DIRECTORY));
+        open_guarded(is_stored ? source.stored->tree() : source.rules.root, O_PATH | O_DIRECTORY));
     if (!is_stored && !source.is_file) add_known_paths(scope.known_paths, source.rules);
     source.rules.accepted = scope.accepted;
     source.rules.job_began = arrived;
@@ -416,6 +422,8 @@ struct Departure::State {
   std::optional<Sources> sources;  // from the first pass on
   std::stop_source cut;
   bool leaves_ranks_running = false;  // in the last pass
+  std::uint32_t later_waves = 0;      // the destination has got so many, or one less
+  SyncPatience patience;
   MountedDirectories mounted;
   std::vector<std::string> neighbours;    // see neighbours.h
   std::set<std::string> services;         // those of them that stay, here or earlier
@@ -766,6 +774,46 @@ struct Departure::State {
     return source.stored != nullptr ? check_intact(*source.stored) : Result<>();
   }
 
+  // A store that all its ranks leave at once does not go home.
+  bool keeps_originals(const Source& source) const {
+    return source.stored == nullptr || leaves_ranks_running;
+  }
+
+  // A file that a rank writes is left to that rank's capture, or to a pass after its close.
+  void sync_closed_originals(std::span<const int> pids) {
+    const Writers writers = sources->all.empty() ? Writers() : Writers(pids);
+    std::vector<OriginalsSync> syncs;
+    for (Source& source : sources->all) {
+      if (!keeps_originals(source) || is_in_memory(source.top.get())) continue;
+      for (const auto& [path, status] : source.sender->sent_files()) source.unsynced[path] = status;
+      std::vector<std::string> closed;
+      std::erase_if(source.unsynced, [&](const auto& file) {
+        if (writers.may_write(file.second)) return false;
+        closed.push_back(file.first);
+        return true;
+      });
+      syncs.push_back(sync_originals(source.top.get(), std::move(closed)));
+    }
+    patience.renew();
+    for (const OriginalsSync& sync : syncs) patience.wait_for(sync, cut.get_token());
+  }
+
+  Result<> send_root_again(Stream& stream, Source& source, const WaveFiles& files) {
+    const auto walk_again = [&] {
+      TableRoom room(scope.free_memory, TableRoom::Pass::later);
+      return walk_source(source, room);
+    };
+    source.ledger = FERRY_TRY(ledger_of(source));
+    auto pass = FERRY_TRY(source.sender->plan_again(files, walk_again));
+    FERRY_TRY(send_message(stream, pass ? std::optional(pass->growth_bytes) : std::nullopt));
+    if (!pass) return {};
+    source.before_wave.emplace(source.sender->duplicate_state(), source.sent_ledger);
+    SpoolFeed feed(stream);
+    FERRY_TRY(source.sender->send_again(feed, std::move(*pass)));
+    FERRY_TRY(send_ledger(feed, source));
+    return feed.end();
+  }
+
   // A script may enter one linked directory after another, for as long as it runs.
   bool needs_no_comparison(int pid, const std::string& path) const {
     if (!is_on_local_disk(path, sources->mounts)) return true;
@@ -824,11 +872,14 @@ struct Departure::State {
     const Writers writers =
         sources->all.empty() ? Writers() : Writers(pids, is_last && !leaves_ranks_running);
     std::vector<Tree> trees;
+    DiskCopy copy{unix_time()};
     for (Source& source : sources->all) {
       source.ledger = FERRY_TRY(ledger_of(source));
       FERRY_TRY(room.add_ledger(source.ledger, source.path));
       trees.push_back(FERRY_TRY(walk_source(source, room)));
+      copy.roots.push_back({source.path, count_own_files(trees.back())});
     }
+    if (is_last && !store) scope.departures->note_copy(std::move(copy));
     FERRY_TRY(check_none_left_behind(*sources, trees));
     FERRY_TRY(check_nothing_written_here(pids));
     if (is_first) choose_others_files(trees);
@@ -839,6 +890,7 @@ struct Departure::State {
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
+    sync_closed_originals(pids);
     if (is_last || trees.empty()) return {};
     // The destination's mount may have been silent at first, or lie behind a symbolic link.
     const std::vector<std::string> served =
@@ -925,7 +977,7 @@ struct Departure::State {
 };
 
 Departure::Departure(Scope scope, std::shared_ptr<const Store> store)
-    : state_(std::make_unique<State>(State{std::move(scope), std::move(store)})) {
+    : state_(std::make_unique<State>(std::move(scope), std::move(store))) {
   if (!state_->scope.departures) state_->scope.departures = std::make_shared<Ledgers>();
 }
 
@@ -984,16 +1036,29 @@ Result<> Departure::capture_for_first_wave(Stream& stream, std::span<const int> 
   return capture(stream, pids);
 }
 
-Result<> Departure::send_again(Stream& stream, const std::set<FileId>& files) {
-  for (Source& source : state_->sources->all) {
-    const bool has_any = source.sender->has_any_of(files);
-    FERRY_TRY(send_message(stream, has_any));
-    if (!has_any) continue;
-    source.ledger = FERRY_TRY(state_->ledger_of(source));
-    FERRY_TRY(source.sender->send_again(stream, files));
-    FERRY_TRY(state_->send_ledger(stream, source));
+Result<> Departure::send_again(Stream& stream, const WaveFiles& files, std::span<const int> pids) {
+  State& state = *state_;
+  const auto arrived = FERRY_TRY(receive_message<std::uint32_t>(stream));
+  for (Source& source : state.sources->all) {
+    if (source.before_wave && arrived < state.later_waves) {
+      source.sender.emplace(std::move(source.before_wave->first));
+      source.sent_ledger = std::move(source.before_wave->second);
+    }
+    source.before_wave.reset();
   }
+  state.later_waves = arrived + 1;
+  for (Source& source : state.sources->all) FERRY_TRY(state.send_root_again(stream, source, files));
+  state.sync_closed_originals(pids);
   return {};
+}
+
+bool Departure::keeps_original_of(const std::string& path) const {
+  const Source* const source = carries(path) ? state_->sources->source_of(path) : nullptr;
+  return source != nullptr && state_->keeps_originals(*source);
+}
+
+void Departure::wait_for(const OriginalsSync& sync) const {
+  state_->patience.wait_for(sync, state_->cut.get_token());
 }
 
 std::vector<std::string> Departure::roots() const {

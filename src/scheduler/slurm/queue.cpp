@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/hostlist.h"
 #include "base/shell_quoting.h"
@@ -69,15 +70,16 @@ Question<Fate> fate_of(const std::string& allocation) {
 
 Question<Queue> queue_with(const std::string& first_allocation) {
   const auto squeue =
-      own_jobs({"--format=%A %e %j %N", "--states=PENDING,CONFIGURING,RUNNING,SUSPENDED"});
+      own_jobs({"--format=%A %e %K %j %N", "--states=PENDING,CONFIGURING,RUNNING,SUSPENDED"});
   return read_as<Queue>(squeue, [first_allocation](std::string_view output) {
     Queue queue;
     for (const auto& words : slurm::rows_of_jobs(output)) {
-      if (words.size() < 3) continue;
-      queue.names.emplace(words[2]);
+      if (words.size() < 4) continue;
+      queue.names.emplace(words[3]);
       if (words[0] != first_allocation) continue;
       queue.first = slurm::parse_nodes(words.back());
       queue.ends_at = parse_time_limit(words[1]);
+      queue.is_of_array = words[2] != "N/A";
     }
     return queue;
   });
@@ -108,21 +110,23 @@ bool includes_job(std::span<const Suspended> allocations, const protocol::JobSpe
 }
 
 Question<std::string> submit(const Request& request) {
-  std::vector<std::string> arguments = {"sbatch",
-                                        "--parsable",
-                                        "--job-name=" + request.name,
-                                        request.machine
-                                            ? "--nodelist=" + *request.machine
-                                            : "--exclude=" + compress_hostlist(request.excluded),
-                                        "--nodes=1",
-                                        "--ntasks=1",
-                                        "--no-requeue",
-                                        "--export=ALL",
-                                        "--output=/dev/null"};
+  std::vector<std::string> arguments = {
+      "sbatch",       "--parsable",   "--job-name=" + request.name, "--nodes=1", "--ntasks=1",
+      "--no-requeue", "--export=ALL", "--output=/dev/null"};
+  if (request.machine) {
+    arguments.push_back("--nodelist=" + *request.machine);
+  } else if (!request.excluded.empty()) {
+    arguments.push_back("--exclude=" + compress_hostlist(request.excluded));
+  }
   if (request.cpus > 0) arguments.push_back(fmt::format("--cpus-per-task={}", request.cpus));
   if (request.ends_at != never) {
     const auto left = std::chrono::ceil<std::chrono::minutes>(request.ends_at - Clock::now());
     arguments.push_back(fmt::format("--time={}", left.count()));
+    // Rounded up, the time may reach into a reservation that the first allocation keeps clear of.
+    const auto least = request.may_be_short ? left.count() / 2 : left.count() - 1;
+    if (least > 0 && slurm::value_of_option(request.options, "--time").empty() &&
+        slurm::value_of_option(request.options, "-t").empty())
+      arguments.push_back(fmt::format("--time-min={}", least));
   }
   // The first allocation may yet be extended, or the partition may set a limit of its own.
   if (request.warns) {
@@ -134,17 +138,37 @@ Question<std::string> submit(const Request& request) {
   std::ranges::copy(request.options, std::back_inserter(arguments));
   arguments.emplace_back("--wrap=exec");
   for (const std::string& word : request.command) arguments.back() += " " + quoted_for_shell(word);
-  return output_of(std::move(arguments));
+  return slurm::command(arguments);
 }
 
 // Slurm refuses until its accounting has recorded the last change. Without slurmdbd, version 22.05
 // therefore lets a job shrink only once.
 Question<> shrink(const std::string& allocation, const std::set<std::string>& kept) {
   const std::string job = slurm::job_argument(allocation);
-  if (kept.empty()) return slurm::order({"scancel", job});
   const std::vector<std::string> names(kept.begin(), kept.end());
-  return slurm::order(
-      {"scontrol", "update", "JobId=" + job, "NodeList=" + compress_hostlist(names)});
+  const Question<> order = kept.empty() ? slurm::order({"scancel", job})
+                                        : slurm::order({"scontrol", "update", "JobId=" + job,
+                                                        "NodeList=" + compress_hostlist(names)});
+  const auto check = [](const Queue& queue) -> Result<> {
+    if (queue.is_of_array) return fail("{}", why_arrays_stay_whole);
+    if (queue.first.empty()) return fail("the job has no nodes any more");
+    return {};
+  };
+  return follow_up(
+      read_as<void>(queue_with(allocation), check),
+      [order](const Result<>& may_shrink) { return may_shrink ? order : Question<>(); });
+}
+
+bool awaits_next_attempt(int failures) {
+  constexpr int attempts = 5;
+  if (failures >= attempts) return false;
+  const Instant limit = Clock::now() + timeouts::slurm_absence;
+  for (Duration delay = failures * timeouts::slurm_retry_min; Clock::now() < limit;
+       delay = std::min(2 * delay, timeouts::slurm_query)) {
+    std::this_thread::sleep_for(delay);
+    if (ask(own_jobs({"--format=%A"}))) return true;
+  }
+  return false;
 }
 
 Result<> cancel_by_name(const std::set<std::string>& names, bool running_ones_too) {
