@@ -86,6 +86,7 @@ bool run_seeds(std::uint64_t first_seed, std::uint64_t count, unsigned threads) 
   std::atomic<bool> failed = false;
   std::vector<Tally> tallies(threads);
   std::vector<std::jthread> workers;
+  workers.reserve(threads);
   for (Tally& tally : tallies) {
     workers.emplace_back([&] {
       for (std::uint64_t index = taken++; index < count && !failed; index = taken++) {

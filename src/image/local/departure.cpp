@@ -973,7 +973,9 @@ struct Departure::State {
 };
 
 Departure::Departure(Scope scope, std::shared_ptr<const Store> store)
-    : state_(std::make_unique<State>(std::move(scope), std::move(store))) {
+    : state_(std::make_unique<State>()) {
+  state_->scope = std::move(scope);
+  state_->store = std::move(store);
   if (!state_->scope.departures) state_->scope.departures = std::make_shared<Ledgers>();
 }
 

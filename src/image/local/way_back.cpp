@@ -255,7 +255,7 @@ Result<> send_back(Stream& stream, const PartedCopy& copy, const Store* store,
 
 Result<std::shared_ptr<WayBack::Changes>> WayBack::receive(Stream& stream, const Store* store,
                                                            std::set<std::string>& warnings) {
-  const auto changes = std::make_shared<Changes>(*this);
+  auto changes = std::make_shared<Changes>(*this);
   std::uint64_t growth = 0;
   for (ReturnedFile file;
        !(file = FERRY_TRY(receive_message<ReturnedFile>(stream))).path.empty();) {

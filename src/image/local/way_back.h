@@ -6,6 +6,7 @@
 
 #include <mutex>
 
+#include "base/stream.h"
 #include "image/local/parted.h"
 #include "image/local/status.h"
 
