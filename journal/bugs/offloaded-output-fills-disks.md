@@ -4,10 +4,21 @@
 
 **Cause.** Removed copies still counted as room in use, and no removal reached the store.
 
-**Fix.** Only copies that are there count. When its disk runs short, the holder removes a file whose very version the script has taken away. It compares the digest, renames the file out of the ranks' sight, and looks at it again there.
+**Fix.** Only copies that are there count, so the copies go on. The store still fills, and that part is open.
 
-**Cost.** Such a file is not saved in `removed.ferry-ID`. The ranks can no longer read it, as without ferry.
+## The attempt that failed
 
-**Tests.** `files/offloaded-output-fills-disks`.
+In bc0e6fa5 the holder removed a file from the store when its disk ran short, if the script had taken that very version away under the same agent. It compared the digest, renamed the file out of the ranks' sight, and looked at it again there. The case passed.
+A second reader (a model) then lost data with status 0 in three ways, within ten minutes.
+
+| History | Loss | Case |
+|---|---|---|
+| The node's owner wipes the job's directory | All finished output, on both nodes | `files/wiped-first-node-empties-store` |
+| The script packs a copy, and the node loses power before the archive is synced | That file | `files/packed-copy-dies-with-drained-node` |
+| The script renames a copy for a moment | The rank lacks its checkpoint | `files/returned-copy-is-lost-to-rank` |
+
+The wrong guess was that a removal which would have happened without ferry is safe to repeat. But ferry has said that the node may be wiped or switched off, and a missing name does not show where the contents went. A move to a file server and a wipe of one file leave the same traces, so the removal is gone again.
+
+**Tests.** `files/offloaded-output-fills-disks` is expected to fail. The three cases above pass.
 
 **Found by.** An independent tester (a model).

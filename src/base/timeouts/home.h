@@ -30,8 +30,6 @@ constexpr Duration home_log_expiry = 2160h;
 // By how much a write on a first node must precede a rank's removal to count as the earlier one.
 // Files get their times from a coarse clock, and two nodes' clocks are compared over a link.
 constexpr Duration home_order_margin = 200ms;
-// How long a prolog may take to write a small file. One that has been written for longer is a log.
-constexpr Duration home_longest_staging = 2s;
 // How long cleaners that go by age are kept from a store that waits for `ferry recover`.
 constexpr Duration home_store_wait = 720h;
 // The least interval between a holder's looks for files that a running group has changed.

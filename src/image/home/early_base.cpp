@@ -34,15 +34,23 @@ bool lies_in_same_directories(const EarlyRoot& early, std::string path, const Ve
   return true;
 }
 
-// What a disk shows of writes that it has not got: a file that has zeros or ends with a page, and a
-// file or a directory whose last change came before the copy's version.
+// The disk has got the file's new times, and not all its data.
+bool lacks_data(const EarlyCopy& copy, const FileState& after, const Versions& versions) {
+  const FileState& whole = *copy.present;
+  const FileState* left = find(versions.before, copy.path);
+  if (have_equal_contents(after, whole)) return false;
+  return (after.size < whole.size && after.size % (4 * kibibyte) == 0) ||
+         after.contents_digest == 0 ||
+         (is_same_file(copy, versions) && (after.modified == whole.modified ||
+                                           (left != nullptr && have_equal_contents(after, *left))));
+}
+
+// That, or a file or a directory whose last change came before the copy's version.
 bool shows_lost_write(const EarlyRoot& early, const EarlyCopy& copy, const Versions& versions) {
   if (!copy.present || !S_ISREG(copy.present->mode)) return false;
   const FileState& whole = *copy.present;
   const FileState* after = find(versions.after, copy.path);
-  if (after != nullptr && ((after->size < whole.size && after->size % (4 * kibibyte) == 0) ||
-                           (after->contents_digest == 0 && whole.contents_digest != 0)))
-    return true;
+  if (after != nullptr && S_ISREG(after->mode) && lacks_data(copy, *after, versions)) return true;
   std::string nearest = copy.path;
   while (nearest != "." && !versions.after.contains(nearest))
     nearest = local::directory_of(nearest);
@@ -147,11 +155,6 @@ class BaseReader {
         continue;
       }
       const std::optional<FileState> here = FERRY_TRY(early_.real().stat(copy.path));
-      // The store may have dropped what the script has taken away, and has put back since.
-      if (here && copy.is_used_up && !given_.after.contains(copy.path)) {
-        base_.versions->before.erase(copy.path);
-        continue;
-      }
       if (here) FERRY_TRY(read_present(copy, *here));
       if (!here && copy.present) read_missing(copy);
       if (keeps_outdated_copies && here && !S_ISDIR(here->mode) && !is_up_to_date(copy, given_))

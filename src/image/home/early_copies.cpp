@@ -336,11 +336,7 @@ Result<> take_early_copies(const std::string& root, local::MarkId id,
   const auto generation = FERRY_TRY(receive_message<std::uint32_t>(stream));
   EarlyRoot early = FERRY_TRY(EarlyRoot::open(root, id));
   FERRY_TRY(early.admit_store(generation));
-  FERRY_TRY(early.save());  // before the holder drops what the script has taken away
-  std::vector<HeldCopy> held;
-  for (const auto& [path, copy] : early.copies())
-    held.push_back({copy, copy.is_used_up && early.is_missing(path)});
-  FERRY_TRY(send_each(stream, held));
+  FERRY_TRY(send_each(stream, early.list().copies));
   EarlyRound round(early, stream, FERRY_TRY(receive_each<OfferedFile>(stream)));
   const std::set<std::string> new_names = early.new_names();
   std::set<std::string> lost;

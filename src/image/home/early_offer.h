@@ -46,11 +46,6 @@ struct OfferedFile {
   bool has_waited = false;  // so long for it to rest that it keeps no others waiting any more
 };
 
-struct HeldCopy {
-  local::EarlyCopy copy;
-  bool is_taken_away = false;  // by the script
-};
-
 struct Answer {
   enum class Kind : std::uint8_t {
     postponed,  // the round has waited for another file

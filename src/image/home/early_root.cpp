@@ -148,12 +148,16 @@ void EarlyRoot::watch_directory(const std::string& path, const FileState& here) 
   has_changed_ |= path != "." && copies_.emplace(path, entry).second;
 }
 
+local::EarlyList EarlyRoot::list() const {
+  local::EarlyList all{generation_};
+  for (const EarlyCopy& copy : copies_ | std::views::values) all.copies.push_back(copy);
+  return all;
+}
+
 Result<> EarlyRoot::save() {
   if (!has_changed_) return {};
-  local::EarlyList list{generation_};
-  for (const EarlyCopy& copy : copies_ | std::views::values) list.copies.push_back(copy);
   FERRY_TRY(check_not_abandoned());
-  FERRY_TRY(local::write_early_list(real_.top(), id_, list));
+  FERRY_TRY(local::write_early_list(real_.top(), id_, list()));
   has_changed_ = false;
   return {};
 }
@@ -166,11 +170,9 @@ std::set<std::string> EarlyRoot::new_names() const {
   return paths;
 }
 
-// What the script has taken away and put back is the script's, since the store may have dropped it.
 bool EarlyRoot::may_withdraw(const std::string& path) const {
   const std::optional<FileState> here = look(path);
-  return !here || (has_copy(path, *here) && !copies_.at(path).is_used_up &&
-                   !real_.is_open(path, local::OpenFor::anything));
+  return !here || (has_copy(path, *here) && !real_.is_open(path, local::OpenFor::anything));
 }
 
 // A marker goes before the files for which it speaks, and a directory after its entries.

@@ -24,6 +24,7 @@ class EarlyRoot {
   const RealFiles& real() const { return real_; }
   local::MarkId id() const { return id_; }
   const std::map<std::string, EarlyCopy>& copies() const { return copies_; }
+  local::EarlyList list() const;
   const EarlyCopy* find(const std::string& path) const;
   bool is_missing(const std::string& path) const { return missing_.contains(path); }  // at open()
 

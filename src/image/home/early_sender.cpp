@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/timeouts/home.h"
-#include "image/home/early_removals.h"
 #include "image/home/free_room.h"
 #include "image/home/planning.h"
 #include "image/local/guarded.h"
@@ -231,12 +230,12 @@ void EarlySender::note_progress() {
 }
 
 // The node may have lost copies, or have one from an earlier store of a file that is as it left.
-bool EarlySender::knows_all_of(const std::vector<HeldCopy>& held) {
+bool EarlySender::knows_all_of(const std::vector<local::EarlyCopy>& held) {
   std::set<std::string> offered;
   for (const OfferedFile& file : offer_) offered.insert(file.path);
   std::set<std::string> listed;
   bool knows_all = true;
-  for (const auto& [copy, is_taken_away] : held) {
+  for (const local::EarlyCopy& copy : held) {
     listed.insert(copy.path);
     const auto now = walk_.found.find(copy.path);
     if (now != walk_.found.end() && !S_ISDIR(now->second.mode) && !copy.is_new &&
@@ -254,10 +253,10 @@ Result<> EarlySender::send(Stream& stream) {
   if (!has_offered_) FERRY_TRY(local::note_early_copies(stored_));
   has_offered_ = true;
   FERRY_TRY(send_message(stream, stored_.record.generation));
-  const auto held = FERRY_TRY(receive_each<HeldCopy>(stream));
+  const auto held = FERRY_TRY(receive_each<local::EarlyCopy>(stream));
   std::vector<std::string> lost;
   if (knows_all_of(held)) {
-    for (const auto& [copy, is_taken_away] : held) {
+    for (const local::EarlyCopy& copy : held) {
       // A walk finds nothing on a disk that fails.
       if (!walk_.found.contains(copy.path) && !local::open_below(top_.get(), copy.path, O_PATH) &&
           local::has_vanished(errno))
@@ -275,10 +274,7 @@ Result<> EarlySender::send(Stream& stream) {
   const auto answers = FERRY_TRY(receive_each<Answer>(stream));
   if (answers.size() != offer_.size()) return fail("the answers do not fit the offer");
   note_answers(answers, FERRY_TRY(receive_message<bool>(stream)));
-  const auto spare = find_files_to_give_up(top_.get(), held, free_memory_bytes_());
-  FERRY_TRY(send_message(stream, true));  // which fails if a move or the job's end has begun
-  give_up_files(stored_, top_.get(), spare);
-  return {};
+  return send_message(stream, true);
 }
 
 Result<> EarlySender::send_files(Stream& stream) {

@@ -50,7 +50,7 @@ class EarlySender {
   Result<Fd> open(const OfferedFile& file) const;
   bool is_overdue() const;
   void note_progress();
-  bool knows_all_of(const std::vector<HeldCopy>& held);
+  bool knows_all_of(const std::vector<local::EarlyCopy>& held);
   Result<> send_files(Stream& stream);
   void note_answers(const std::vector<Answer>& answers, bool is_postponed);
 

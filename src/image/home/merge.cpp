@@ -1,5 +1,4 @@
 // The table of docs/reference/files-go-home.md, for each name that the group has.
-#include "base/timeouts/home.h"
 #include "image/home/placement.h"
 #include "image/local/parallel.h"
 
@@ -338,21 +337,10 @@ class NameMerger {
       if (follows && is_renamed) planning_.to_save.push_back(path_);
       return follows;
     }
-    if (!is_somebodys_log(here))
-      return false;  // a prolog may have staged it, even into the same inode
+    // A prolog may have staged it again, even into the same inode. But it would have closed it.
+    if (!planning_.has_writer(slot_)) return false;
     planning_.to_save.push_back(path_);
     return true;
-  }
-
-  // A prolog writes its input at once, and has ended. This file is still open, or was begun after
-  // the group had left and has grown slowly.
-  bool is_somebodys_log(const FileState& here) const {
-    constexpr std::uint64_t log_bytes_per_second_max = 64 * kibibyte;
-    const auto seconds = std::chrono::floor<std::chrono::seconds>(here.modified - here.born);
-    return S_ISREG(here.mode) &&
-           (planning_.has_writer(slot_) ||
-            (here.born > before_->changed && seconds >= timeouts::home_longest_staging &&
-             here.size <= log_bytes_per_second_max * seconds.count()));
   }
 
   Planning& planning_;

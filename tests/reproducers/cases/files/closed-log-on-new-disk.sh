@@ -1,5 +1,5 @@
 # A drained node comes back with an empty disk, on which a cron job adds a line to its log now and then. No rank has ever opened that log.
-# Rule (files-go-home.md): the job ends with 0, the log keeps its name, and its old lines are saved apart.
+# Rule: the job ends with 0, the log keeps its name, and its old lines are saved apart.
 . "$CASES/files.bash"
 make_site 2
 on $N0 'mkdir run'
