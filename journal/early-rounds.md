@@ -25,7 +25,7 @@ A marker in a look may speak for a version that the look has just missed, becaus
 To wait for ever would let one status file that is rewritten ten times a second end all copies. To hold back only small files would part a checkpoint from its small header. So the wait ends after five seconds, and ferry names the file.
 For the same reason a whole root now waits while a large file has its pause. That pause was a minute for each GiB, and is now at most twenty times the transfer's own time.
 
-Whether a file has a writer comes from `/proc`, as in a move. A lease would be cheaper, but fails a rank's `open` with `O_NONBLOCK`. That search has its own 1% of a core, so a node with many ranks keeps its copies at one a second. A file that is newer than the last search simply counts as doubtful.
+Whether a file has a writer comes from `/proc`, as in a move. A lease would be cheaper, but fails a rank's `open` with `O_NONBLOCK`. That search also finds the ranks' exclusive locks, since a reading of `/proc/locks` stalls every lock on the node. It is skipped while only open logs grow, and takes 5% of a core at most.
 
 ## Which file a copy is
 

@@ -44,10 +44,11 @@ bool counts_as_finished(const OfferedFile& file, Progress progress) {
 
 class EarlyRound {
  public:
-  EarlyRound(EarlyRoot& root, Stream& stream, std::vector<OfferedFile> offer)
-      : root_(root), stream_(stream), offer_(std::move(offer)), answers_(offer_.size()) {}
+  EarlyRound(EarlyRoot& root, Stream& stream, std::vector<OfferedFile> offer, const std::set<std::string>& lost)
+ : root_(root), stream_(stream), offer_(std::move(offer)), lost_(lost), answers_(offer_.size()) {
+ for (const OfferedFile& file : offer_) offered_.insert(file.path); }
 
-  Result<> run(const std::set<std::string>& lost, EarlyRoom room, EarlyDrafts drafts) {
+  Result<> run(EarlyRoom room, EarlyDrafts drafts) {
     for (std::size_t index = 0; index < offer_.size(); ++index) {
       if (!stays_below_root(offer_[index].path)) return fail("a path leads out of its root");
       judge(index);
@@ -57,7 +58,7 @@ class EarlyRound {
     }
     FERRY_TRY(send_message(stream_, std::optional<std::uint64_t>()));
     if (!must_wait_) FERRY_TRY(drafts.publish());
-    if (!must_wait_) root_.withdraw(without_last_versions(lost));
+    if (!must_wait_) root_.withdraw(without_last_versions());
     FERRY_TRY(root_.save());
     FERRY_TRY(send_each(stream_, answers_));
     return send_message(stream_, must_wait_);
@@ -74,6 +75,7 @@ class EarlyRound {
     std::vector<Wanted> members;
     std::string obstacle;
     bool is_in_flux = false;
+    bool replaces = false;  // an earlier directory of copies
   };
 
   void judge(std::size_t index) {
@@ -85,10 +87,18 @@ class EarlyRound {
       join_new_directory(index, *directories_.at(above));
     } else if (S_ISDIR(file.state.mode)) {
       judge_directory(index);
-    } else if (const std::optional<Wanted> wanted = judge_file(index, false)) {
+    } else if (const std::optional<Wanted> wanted = judge_file(index, nullptr)) {
       units_.push_back({{*wanted}});
     }
     if (S_ISDIR(file.state.mode)) refusals_[file.path] = answers_[index].kind;
+  }
+
+  // The group has another directory under that name, and the offer has all that is in it.
+  bool is_replaced(const OfferedFile& file, const FileState& here) const {
+    return root_.has_copy(file.path, here) && !root_.find(file.path)->is_copy_of(file.lineage) &&
+           std::ranges::all_of(root_.names_within(file.path), [this](const std::string& path) {
+             return offered_.contains(path) || lost_.contains(path);
+           });
   }
 
   // One that the script has made too serves if it is open to the same people.
@@ -100,9 +110,12 @@ class EarlyRound {
       answers_[index].kind = Reply::busy;
     } else if (!file.obstacle.empty()) {
       answers_[index] = declined(file.obstacle);
-    } else if (!here && !file.left) {
+    } else if (!file.left && (!here || is_replaced(file, *here))) {
       directories_[file.path] = units_.size();
       units_.push_back({{{index}}});
+      if (here && !root_.has_only_idle_copies(file.path))
+        units_.back().obstacle = "that directory was made anew, and is in use or has been changed there";
+      units_.back().replaces = here.has_value();
     } else if (here && (file.left ? identity_of(*here) == identity_of(*file.left) &&
                                         (here->mode & ~file.left->mode & ACCESSPERMS) == 0
                                   : have_equal_rights(*here, file.state))) {
@@ -121,7 +134,7 @@ class EarlyRound {
     if (S_ISDIR(file.state.mode) && file.obstacle.empty()) {
       directories_[file.path] = unit_index;
       unit.members.push_back({index});
-    } else if (const std::optional<Wanted> wanted = judge_file(index, true)) {
+    } else if (const std::optional<Wanted> wanted = judge_file(index, &unit)) {
       unit.members.push_back(*wanted);
     } else if (answers_[index].kind == Reply::declined) {
       unit.obstacle =
@@ -166,10 +179,11 @@ class EarlyRound {
   }
 
   // None if the file has its answer.
-  std::optional<Wanted> judge_file(std::size_t index, bool is_in_new_directory) {
+  std::optional<Wanted> judge_file(std::size_t index, const Unit* new_directory) {
     const OfferedFile& file = offer_[index];
-    const std::optional<FileState> here = root_.look(file.path);
-    if (has_had(file, here)) {
+    const bool is_made_anew = new_directory != nullptr && new_directory->replaces;
+    const std::optional<FileState> here = is_made_anew ? std::nullopt : root_.look(file.path);
+    if (!is_made_anew && has_had(file, here)) {
       answers_[index].kind = Reply::taken;
       root_.note_lineage(file.path, file.lineage);
       return std::nullopt;
@@ -188,7 +202,7 @@ class EarlyRound {
       wanted.is_same_file = file.lineage.original == identity_of(*file.left);
     }
     if (counts_as_finished(file, file.progress) || may_extend(wanted, file.progress)) return wanted;
-    note_busy(wanted, file.progress, is_in_new_directory);
+    note_busy(wanted, file.progress, new_directory != nullptr);
     return std::nullopt;
   }
 
@@ -199,8 +213,8 @@ class EarlyRound {
     answers_[wanted.index].kind = Reply::busy;
     if (!wanted.here && !is_in_new_directory) return;
     must_wait_ |= !file.has_waited;
-    if (file.has_waited && progress == Progress::changing)
-      answers_[wanted.index].reason = "the ranks keep rewriting it";
+    if (wanted.here && file.has_waited && progress == Progress::changing)
+      answers_[wanted.index].reason = "the ranks keep rewriting it, or have locked it";
   }
 
   // A link of the script's shows an append, as it would without ferry. Another name that has left
@@ -281,7 +295,7 @@ class EarlyRound {
 
   // An error of the stream shows again at the next message.
   Result<> stage(Unit unit, EarlyRoom& room, EarlyDrafts& drafts) {
-    FERRY_TRY(drafts.begin_unit());
+    FERRY_TRY(drafts.begin_unit(unit.replaces));
     const Result<std::size_t> count = fetch_all(unit, room, drafts);
     if (count && *count > 0) return {};
     drafts.drop_unit();
@@ -297,7 +311,9 @@ class EarlyRound {
 
   // A file that has not come may be the successor of any that was written before it was made. A
   // directory stays or goes as a whole.
-  std::set<std::string> without_last_versions(std::set<std::string> lost) const {
+  std::set<std::string> without_last_versions() const {
+    std::set<std::string> lost = lost_;
+ std::erase_if(lost, [this](const auto& path) { return root_.find(path) == nullptr; });
     Duration made = Duration::min();
     for (std::size_t index = 0; index < offer_.size(); ++index) {
       const FileState& file = offer_[index].state;
@@ -320,6 +336,8 @@ class EarlyRound {
   EarlyRoot& root_;
   Stream& stream_;
   const std::vector<OfferedFile> offer_;
+  const std::set<std::string>& lost_;
+  std::set<std::string> offered_;
   std::vector<Answer> answers_;
   // Those of the offer in which files may get their names. A new one has the index of its unit.
   std::map<std::string, std::optional<std::size_t>> directories_;
@@ -337,13 +355,13 @@ Result<> take_early_copies(const std::string& root, local::MarkId id,
   EarlyRoot early = FERRY_TRY(EarlyRoot::open(root, id));
   FERRY_TRY(early.admit_store(generation));
   FERRY_TRY(send_each(stream, early.list().copies));
-  EarlyRound round(early, stream, FERRY_TRY(receive_each<OfferedFile>(stream)));
+  auto offer = FERRY_TRY(receive_each<OfferedFile>(stream));
   const std::set<std::string> new_names = early.new_names();
   std::set<std::string> lost;
   for (const std::string& path : FERRY_TRY(receive_each<std::string>(stream))) {
     if (new_names.contains(path)) lost.insert(path);
   }
-  FERRY_TRY(round.run(lost, {early, neighbours, lost}, {early, at_point}));
+  FERRY_TRY(EarlyRound(early, stream, std::move(offer), lost).run({early, neighbours, lost}, {early, at_point}));
   return receive_message<bool>(stream).map([](bool) {});
 }
 

@@ -50,10 +50,10 @@ std::size_t EarlyDrafts::count_drafts() const {
 }
 
 // Two directories cannot have the hidden name at once.
-Result<> EarlyDrafts::begin_unit() {
+Result<> EarlyDrafts::begin_unit(bool replaces) {
   if (count_drafts() >= nameless_drafts_max || (!units_.empty() && units_.back().gathered > 0))
     FERRY_TRY(publish());
-  units_.emplace_back();
+  units_.push_back({replaces});
   return {};
 }
 
@@ -157,6 +157,8 @@ Result<> EarlyDrafts::publish_before(std::size_t end) {
   if (end == 0) return {};
   const auto batch = std::span(units_).first(end);
   for (const Unit& unit : batch) {
+    const std::string& top = unit.drafts.front().file->path;
+    if (unit.replaces && root_.has_only_idle_copies(top)) root_.withdraw(root_.names_within(top));
     for (const EarlyDraft& draft : unit.drafts) root_.announce(*draft.file, draft.here, draft.next);
   }
   FERRY_TRY(root_.save());

@@ -25,7 +25,8 @@ class EarlyDrafts {
       : root_(root), at_point_(at_point) {}
 
   // What appears at once: a file, or a new directory and then all that is in it.
-  Result<> begin_unit();
+  // A directory that `replaces` another comes just after that one's copies have been withdrawn.
+  Result<> begin_unit(bool replaces);
   Result<> add(EarlyDraft draft);
   void drop_unit();
 
@@ -33,6 +34,7 @@ class EarlyDrafts {
 
  private:
   struct Unit {
+    bool replaces = false;
     std::vector<EarlyDraft> drafts;
     std::size_t gathered = 0;  // so many of them are in the hidden directory
   };

@@ -120,7 +120,8 @@ void EarlyRoot::announce(const OfferedFile& file, const std::optional<FileState>
 void EarlyRoot::confirm(const std::string& path, bool was_named) {
   EarlyCopy& copy = copies_.at(path);
   const std::optional<FileState> here = look(path);
-  const bool has_name = here && is_announced_version(*here, *copy.next);
+  const bool has_present = here && copy.present && looks_like(*here, *copy.present);
+  const bool has_name = here && (was_named || !has_present) && is_announced_version(*here, *copy.next);
   if (has_name || was_named) {
     const std::uint64_t digest = copy.next->contents_digest;
     copy.present = has_name && copy.next->inode == 0 ? here : copy.next;
@@ -129,7 +130,7 @@ void EarlyRoot::confirm(const std::string& path, bool was_named) {
     copy.lineage = copy.next_lineage;
     copy.seen_by = this_agent();
     copy.is_used_up = false;
-  } else if (here && !(copy.present && looks_like(*here, *copy.present))) {
+  } else if (here && !has_present) {
     return;
   }
   copy.next.reset();
@@ -168,6 +169,23 @@ std::set<std::string> EarlyRoot::new_names() const {
     if (copy.is_new) paths.insert(path);
   }
   return paths;
+}
+
+std::set<std::string> EarlyRoot::names_within(const std::string& directory) const {
+  std::set<std::string> paths{directory};
+  for (auto each = copies_.lower_bound(directory + '/');
+       each != copies_.end() && local::is_within(each->first, directory); ++each)
+    paths.insert(each->first);
+  return paths;
+}
+
+bool EarlyRoot::has_only_idle_copies(const std::string& path) const {
+  if (!may_withdraw(path)) return false;
+  if (!S_ISDIR(real_.status_of(path).mode)) return true;
+  const auto names = real_.list(path);
+  return names && std::ranges::all_of(*names, [&](const std::string& name) {
+           return has_only_idle_copies(local::joined(path, name));
+         });
 }
 
 bool EarlyRoot::may_withdraw(const std::string& path) const {

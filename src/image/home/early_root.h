@@ -47,6 +47,8 @@ class EarlyRoot {
   // somebody has changed or has open stays, and so does the whole of its directory.
   std::vector<std::string> withdraw(const std::set<std::string>& paths);
   std::set<std::string> new_names() const;
+  std::set<std::string> names_within(const std::string& directory) const;  // and its own
+  bool has_only_idle_copies(const std::string& path) const;  // so withdraw() would remove all of it
 
  private:
   EarlyRoot(RealFiles real, local::MarkId id, const local::EarlyList& list);

@@ -17,8 +17,6 @@ namespace {
 // So the looks at a store of many files take a small part of a core, and so do the searches for
 // writers among many ranks.
 constexpr int pause_per_cpu_time = 100;
-// Above this, a search for writers costs less than to read what it may clear of doubt.
-constexpr std::uint64_t doubtful_bytes_max = 16 * mebibyte;
 // The other files of an offer are opened by their names.
 constexpr std::size_t held_files_max = 128;
 // A file is sent again no sooner than this rate or this share of the time allows, so that a long
@@ -112,16 +110,19 @@ Result<bool> EarlySender::find_news(std::span<const int> ranks) {
 }
 
 // What a search has cleared stays so, since a later writer sets the file's times. On a tmpfs a
-// mapping may not.
+// mapping may not. A write to a log that was open needs no search, and any other change does.
 void EarlySender::find_writers_if_due(std::span<const int> ranks) {
-  std::uint64_t later_bytes = 0;
-  for (const local::Status& status : walk_.found | std::views::values)
-    later_bytes += S_ISREG(status.mode) && !writers_.is_from_earlier_tick(status) ? status.size : 0;
-  if (Clock::now() < next_search_ && later_bytes <= doubtful_bytes_max) return;
+  const auto needs_search = [this](const local::Status& status) {
+    return S_ISREG(status.mode) && !writers_.is_from_earlier_tick(status) &&
+           (!writers_.is_open(status) || writers_.is_locked(status));
+  };
+  const bool is_due = Clock::now() >= next_search_;
+  if (!is_due && std::ranges::none_of(walk_.found | std::views::values, needs_search)) return;
   const Duration began = cpu_time_of_this_thread();
   writers_ = local::Writers(ranks);
-  search_cpu_time_ = cpu_time_of_this_thread() - began;
-  next_search_ = Clock::now() + search_cpu_time_ * pause_per_cpu_time;
+  const Duration cpu_time = cpu_time_of_this_thread() - began;
+  (is_due ? search_cpu_time_ : reading_cpu_time_) += cpu_time;
+  next_search_ = Clock::now() + cpu_time * pause_per_cpu_time;
 }
 
 // Size and time prove nothing for a mapping or a long write. So such a file is read at each look,
@@ -138,6 +139,7 @@ std::optional<EarlySender::Pending> EarlySender::check(const std::string& path,
   const bool may_differ_unseen = (sent != nullptr && sent->is_doubtful) ||
                                  (writers_.is_mapped(status) && !local::has_true_times(top_.get()));
   if (looks_unchanged && !may_differ_unseen) return std::nullopt;
+  if (!looks_unchanged && writers_.is_locked(status)) return file;
   if (S_ISREG(status.mode)) {
     const Duration began = cpu_time_of_this_thread();
     file.digest = file.is_doubtful || looks_unchanged ? read_digest(top_.get(), path, status)
@@ -217,6 +219,11 @@ void EarlySender::note_progress() {
       file.progress = progress_of(open(file).value_or(Fd()).get(), file.state);
     if (!S_ISDIR(file.state.mode) && file.state.changed >= walk_.began)
       file.progress = std::max(file.progress, Progress::growing_slowly);
+    // Without ferry, the lock would tell the script that the file is not finished.
+    if (S_ISREG(file.state.mode) && writers_.is_locked(walk_.found.at(file.path))) {
+      file.progress = Progress::changing;
+      file.has_waited = true;
+    }
     // Only a transfer would show that a mapping is still in use, so two looks must agree first.
     if (since && !sent->second.is_taken && file.has_digest && sent->second.has_digest &&
         file.state.size == sent->second.offered.size &&

@@ -18,11 +18,13 @@ void add_shared_mappings(int pid, std::set<std::uint64_t>& inodes) {
 
 // A stat() of the descriptor could wait for a file server. Before Linux 5.14 fdinfo has no inode
 // number, which gives 0.
-void add_written(int pid, std::set<std::uint64_t>& inodes) {
+void add_written(int pid, std::set<std::uint64_t>& inodes, std::set<std::uint64_t>& locked) {
   for (const int number : list_proc(pid, "fd").value_or(std::vector<int>())) {
     const std::string info = read_proc(pid, fmt::format("fdinfo/{}", number)).value_or("");
-    if ((leading_number(value_after(info, "flags:"), 8) & O_ACCMODE) != O_RDONLY)
-      inodes.insert(leading_number(value_after(info, "ino:")));
+    if ((leading_number(value_after(info, "flags:"), 8) & O_ACCMODE) == O_RDONLY) continue;
+    const std::uint64_t inode = leading_number(value_after(info, "ino:"));
+    inodes.insert(inode);
+    if (info.find(" WRITE ") != info.npos) locked.insert(inode);  // in a line "lock:"
   }
 }
 
@@ -32,7 +34,7 @@ Writers::Writers(std::span<const int> ancestors, bool are_frozen) {
   for (const int ancestor : ancestors) {
     for (const int pid : with_descendants(ancestor)) {
       add_shared_mappings(pid, mapped_);
-      if (!are_frozen) add_written(pid, open_);
+      if (!are_frozen) add_written(pid, open_, locked_);
     }
   }
 }

@@ -18,6 +18,9 @@ class Writers {
   explicit Writers(std::span<const int> ancestors, bool are_frozen = false);
 
   bool is_mapped(const Status& status) const { return mapped_.contains(status.id.inode); }
+  bool is_open(const Status& status) const { return open_.contains(status.id.inode); }
+  // Exclusively, as HDF5 does until the file is complete.
+  bool is_locked(const Status& status) const { return locked_.contains(status.id.inode); }
   std::vector<std::uint64_t> mapped_inodes() const { return {mapped_.begin(), mapped_.end()}; }
 
   // Whether every change to the file after the walk will change its time of change.
@@ -32,6 +35,7 @@ class Writers {
   Duration looked_ = file_time_now();
   std::set<std::uint64_t> mapped_;
   std::set<std::uint64_t> open_;
+  std::set<std::uint64_t> locked_;
 };
 
 }  // namespace ferry::image::local
