@@ -44,9 +44,15 @@ bool counts_as_finished(const OfferedFile& file, Progress progress) {
 
 class EarlyRound {
  public:
-  EarlyRound(EarlyRoot& root, Stream& stream, std::vector<OfferedFile> offer, const std::set<std::string>& lost)
- : root_(root), stream_(stream), offer_(std::move(offer)), lost_(lost), answers_(offer_.size()) {
- for (const OfferedFile& file : offer_) offered_.insert(file.path); }
+  EarlyRound(EarlyRoot& root, Stream& stream, std::vector<OfferedFile> offer,
+             const std::set<std::string>& lost)
+      : root_(root),
+        stream_(stream),
+        offer_(std::move(offer)),
+        lost_(lost),
+        answers_(offer_.size()) {
+    for (const OfferedFile& file : offer_) offered_.insert(file.path);
+  }
 
   Result<> run(EarlyRoom room, EarlyDrafts drafts) {
     for (std::size_t index = 0; index < offer_.size(); ++index) {
@@ -114,7 +120,8 @@ class EarlyRound {
       directories_[file.path] = units_.size();
       units_.push_back({{{index}}});
       if (here && !root_.has_only_idle_copies(file.path))
-        units_.back().obstacle = "that directory was made anew, and is in use or has been changed there";
+        units_.back().obstacle =
+            "that directory was made anew, and is in use or has been changed there";
       units_.back().replaces = here.has_value();
     } else if (here && (file.left ? identity_of(*here) == identity_of(*file.left) &&
                                         (here->mode & ~file.left->mode & ACCESSPERMS) == 0
@@ -313,7 +320,7 @@ class EarlyRound {
   // directory stays or goes as a whole.
   std::set<std::string> without_last_versions() const {
     std::set<std::string> lost = lost_;
- std::erase_if(lost, [this](const auto& path) { return root_.find(path) == nullptr; });
+    std::erase_if(lost, [this](const auto& path) { return root_.find(path) == nullptr; });
     Duration made = Duration::min();
     for (std::size_t index = 0; index < offer_.size(); ++index) {
       const FileState& file = offer_[index].state;
@@ -361,7 +368,8 @@ Result<> take_early_copies(const std::string& root, local::MarkId id,
   for (const std::string& path : FERRY_TRY(receive_each<std::string>(stream))) {
     if (new_names.contains(path)) lost.insert(path);
   }
-  FERRY_TRY(EarlyRound(early, stream, std::move(offer), lost).run({early, neighbours, lost}, {early, at_point}));
+  FERRY_TRY(EarlyRound(early, stream, std::move(offer), lost)
+                .run({early, neighbours, lost}, {early, at_point}));
   return receive_message<bool>(stream).map([](bool) {});
 }
 

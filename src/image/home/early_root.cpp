@@ -121,7 +121,8 @@ void EarlyRoot::confirm(const std::string& path, bool was_named) {
   EarlyCopy& copy = copies_.at(path);
   const std::optional<FileState> here = look(path);
   const bool has_present = here && copy.present && looks_like(*here, *copy.present);
-  const bool has_name = here && (was_named || !has_present) && is_announced_version(*here, *copy.next);
+  const bool has_name =
+      here && (was_named || !has_present) && is_announced_version(*here, *copy.next);
   if (has_name || was_named) {
     const std::uint64_t digest = copy.next->contents_digest;
     copy.present = has_name && copy.next->inode == 0 ? here : copy.next;
