@@ -120,7 +120,9 @@ void EarlyRoot::announce(const OfferedFile& file, const std::optional<FileState>
 void EarlyRoot::confirm(const std::string& path, bool was_named) {
   EarlyCopy& copy = copies_.at(path);
   const std::optional<FileState> here = look(path);
-  const bool has_name = here && is_announced_version(*here, *copy.next);
+  const bool has_present = here && copy.present && looks_like(*here, *copy.present);
+  const bool has_name =
+      here && (was_named || !has_present) && is_announced_version(*here, *copy.next);
   if (has_name || was_named) {
     const std::uint64_t digest = copy.next->contents_digest;
     copy.present = has_name && copy.next->inode == 0 ? here : copy.next;
@@ -129,7 +131,7 @@ void EarlyRoot::confirm(const std::string& path, bool was_named) {
     copy.lineage = copy.next_lineage;
     copy.seen_by = this_agent();
     copy.is_used_up = false;
-  } else if (here && !(copy.present && looks_like(*here, *copy.present))) {
+  } else if (here && !has_present) {
     return;
   }
   copy.next.reset();
@@ -148,12 +150,16 @@ void EarlyRoot::watch_directory(const std::string& path, const FileState& here) 
   has_changed_ |= path != "." && copies_.emplace(path, entry).second;
 }
 
+local::EarlyList EarlyRoot::list() const {
+  local::EarlyList all{generation_};
+  for (const EarlyCopy& copy : copies_ | std::views::values) all.copies.push_back(copy);
+  return all;
+}
+
 Result<> EarlyRoot::save() {
   if (!has_changed_) return {};
-  local::EarlyList list{generation_};
-  for (const EarlyCopy& copy : copies_ | std::views::values) list.copies.push_back(copy);
   FERRY_TRY(check_not_abandoned());
-  FERRY_TRY(local::write_early_list(real_.top(), id_, list));
+  FERRY_TRY(local::write_early_list(real_.top(), id_, list()));
   has_changed_ = false;
   return {};
 }
@@ -166,11 +172,26 @@ std::set<std::string> EarlyRoot::new_names() const {
   return paths;
 }
 
-// What the script has taken away and put back is the script's, since the store may have dropped it.
+std::set<std::string> EarlyRoot::names_within(const std::string& directory) const {
+  std::set<std::string> paths{directory};
+  for (auto each = copies_.lower_bound(directory + '/');
+       each != copies_.end() && local::is_within(each->first, directory); ++each)
+    paths.insert(each->first);
+  return paths;
+}
+
+bool EarlyRoot::has_only_idle_copies(const std::string& path) const {
+  if (!may_withdraw(path)) return false;
+  if (!S_ISDIR(real_.status_of(path).mode)) return true;
+  const auto names = real_.list(path);
+  return names && std::ranges::all_of(*names, [&](const std::string& name) {
+           return has_only_idle_copies(local::joined(path, name));
+         });
+}
+
 bool EarlyRoot::may_withdraw(const std::string& path) const {
   const std::optional<FileState> here = look(path);
-  return !here || (has_copy(path, *here) && !copies_.at(path).is_used_up &&
-                   !real_.is_open(path, local::OpenFor::anything));
+  return !here || (has_copy(path, *here) && !real_.is_open(path, local::OpenFor::anything));
 }
 
 // A marker goes before the files for which it speaks, and a directory after its entries.
