@@ -73,7 +73,8 @@ def test_a_run_starts_though_another_gives_back_the_node_that_it_has_chosen(ferr
 def test_steps_side_by_side_find_a_node_that_has_taken_anothers_place(ferry):
     site = ferry.own(SharedSite(ferry, 3))
     step = "srun -N1 -n2 sh -c 'echo $SLURMD_NODENAME >>fetched; until [ -e stop ]; do sleep 0.2; done'"
-    user, job = submit(site, f"set -e; {SPLIT}; touch paused; until [ -e go ]; do sleep 0.2; done; {step} & {step}; wait $!")
+    user, job = submit(site, f"set -e; {SPLIT}; touch paused; until [ -e go ]; do sleep 0.2; done; "
+                             f"{step} & {step}; wait $!")
     wait_until((user.home / "paused").exists, "the script to pause")
     let_owner_take(site, "n1")
     (user.home / "go").touch()
