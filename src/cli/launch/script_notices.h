@@ -1,6 +1,7 @@
 // What the author of a Slurm script has to know.
 #pragma once
 
+#include "base/result.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::cli {
