@@ -87,16 +87,6 @@ struct WatchArguments {
 };
 
 Result<int> watch(const WatchArguments& options) {
-  ignore_signals_meant_for_job();
-  if (!options.stops_for.empty()) {
-    const auto launcher = parse_number<Incarnation>(options.stops_for);
-    if (!launcher)
-      return give_up(exit_bad_usage, {"--stop-for is for launchers; use `ferry stop`"});
-    FERRY_TRY(keep_stop(*launcher));
-    return 0;
-  }
-  if (!options.examined.empty())
-    return examine_machines(options.job, options.examined).map([] { return 0; });
   Result<Contact> contact = await_job(options.job);
   Result<protocol::JobSpec> spec = contact.and_then(await_spec);
   if (!spec) return 0;  // the job has already ended
@@ -161,6 +151,20 @@ Result<int> watch(const WatchArguments& options) {
   return 0;
 }
 
+Result<int> choose_task(const WatchArguments& options) {
+  ignore_signals_meant_for_job();
+  if (!options.stops_for.empty()) {
+    const auto launcher = parse_number<Incarnation>(options.stops_for);
+    if (!launcher)
+      return give_up(exit_bad_usage, {"--stop-for is for launchers; use `ferry stop`"});
+    FERRY_TRY(keep_stop(*launcher));
+    return 0;
+  }
+  if (!options.examined.empty())
+    return examine_machines(options.job, options.examined).map([] { return 0; });
+  return watch(options);
+}
+
 }  // namespace
 
 Action declare_watch(Syntax& syntax) {
@@ -175,9 +179,9 @@ Action declare_watch(Syntax& syntax) {
   syntax.flag("--stand-by", options->stands_by, "Exit if the job still has another watch");
   syntax.option("--stop-for", "LAUNCHER", options->stops_for,
                 "For launchers: only stop the job, as soon as its ranks can be reached");
-  syntax.option("--examine", "NODE", options->examined,
+  syntax.option("--examine", "NODE,TIME", options->examined,
                 "For `ferry watch`: only print whether the node may be given up");
-  return [options] { return watch(*options); };
+  return [options] { return choose_task(*options); };
 }
 
 }  // namespace ferry::cli

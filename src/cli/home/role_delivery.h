@@ -2,6 +2,7 @@
 // the script's record learns where they are.
 #pragma once
 
+#include "base/result.h"
 #include "protocol/home/verdict.h"
 
 namespace ferry::cli {

@@ -52,7 +52,7 @@ Result<std::optional<std::string>> await_role(const RoleLocks& locks, const std:
       if (!is_to_be_carried(script->roster(), role, holder) ||
           (member != nullptr && member->allocation != holder))
         return std::nullopt;
-      const std::string machine = member != nullptr ? member->node : role;
+      std::string machine = member != nullptr ? member->node : role;
       if (has_role && is_left_to_carrier(locks, *script, role, {holder, machine})) return machine;
     }
     locks.release({role});

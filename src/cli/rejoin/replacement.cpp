@@ -73,7 +73,7 @@ Result<> ask_root(const Contact& contact, const protocol::ledger::Replacement& r
 
 // An order whose answer was lost may have been carried out. Its time tells it from another's.
 Result<> order_change(const Contact& contact, const protocol::ledger::Replacement& replacement) {
-  const Result<> changed = ask_root(contact, replacement);
+  Result<> changed = ask_root(contact, replacement);
   if (changed) return {};
   const Result<protocol::JobSpec> spec = fetch_spec(contact);
   if (!spec) return changed;

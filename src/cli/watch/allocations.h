@@ -24,6 +24,8 @@ class Allocations {
   }
   void keep(NodeId node) { to_hand_back_.erase(node); }
 
+  void on_view(std::span<const protocol::NodeView> views) { give_up_.on_view(views); }
+
   // Whether the node was given up since the last call for it.
   bool take_handed_back(NodeId node) { return handed_back_.erase(node) > 0; }
 

@@ -27,6 +27,7 @@ void Borrowing::on_view(std::span<const protocol::NodeView> views) {
   for (NodeId node = 0; node < views.size(); ++node) {
     if (views[node].in_touch) in_touch_.insert(node);
   }
+  give_up_.on_view(views);
   borrower_.on_view(views, Clock::now());
   perform_soon();
 }

@@ -22,16 +22,14 @@ class CommandLender : public Lender {
     Request& request = requests_.try_emplace(wish.role, loop_).first->second;
     request.node = wish.name;
     const auto end = [this, role = wish.role, done](const Result<Loan>& answer) {
-      requests_.at(role).timer.after(0s, [=, this] {
-        const auto hear = done;
-        const Result<Loan> loan = answer;
-        requests_.erase(std::string(role));
-        hear(loan);
-      });
+      requests_.erase(role);
+      done(answer);
     };
-    request.program =
-        scheduler::output_of(shell(wish.name, {script, spec_.rejoin_config.borrow_command}))(
-            loop_, [end](const Result<std::string>& output) { end(read_answer(output)); });
+    const auto hear = [end, &request](const Result<std::string>& output) {
+      request.timer.after(0s, [end, output] { end(read_answer(output)); });
+    };
+    request.program = scheduler::output_of(
+        shell(wish.name, {script, spec_.rejoin_config.borrow_command}))(loop_, hear);
     request.timer.after(timeouts::borrow_command, [end, &request] {
       say_it_is_cut_off(request);
       end(fail("--borrow-command has not ended in {:g} s", to_seconds(timeouts::borrow_command)));

@@ -1,6 +1,7 @@
 // Finds out whether the machines that a job has left may be given up.
 #include "agent/home/returns_directory.h"
 #include "base/json.h"
+#include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "cli/drain/other_jobs.h"
 #include "cli/home/outdated_nodes.h"
@@ -168,13 +169,21 @@ class Examiner {
 
 }  // namespace
 
-Result<> examine_machines(const std::string& job, const std::vector<std::string>& names) {
+Result<> examine_machines(const std::string& job, const std::vector<std::string>& machines) {
   const Instant limit = Clock::now() + timeouts::status_any;
   Contact contact = FERRY_TRY(find_job(job, limit));
   const protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact, limit));
   contact.nodes = spec.nodes;
-  const std::vector<NodeId> nodes = FERRY_TRY(find_nodes(contact, names));
-  Examiner examiner(contact, spec, FERRY_TRY(fetch_cluster_view(contact, limit)).nodes);
+  std::vector<protocol::NodeView> views = FERRY_TRY(fetch_cluster_view(contact, limit)).nodes;
+  std::vector<NodeId> nodes;
+  for (const std::string_view machine : machines) {
+    const std::size_t comma = machine.rfind(',');
+    nodes.push_back(FERRY_TRY(find_one_node(contact, std::string(machine.substr(0, comma)))));
+    Duration& began = views.at(nodes.back()).report.disk_copy.began;
+    began = std::max<Duration>(
+        began, parse_number<std::int64_t>(machine.substr(comma + 1)).value_or(0) * 1ns);
+  }
+  Examiner examiner(contact, spec, std::move(views));
   auto reasons = examiner.examine(nodes);
   Json findings = Json::object();
   for (const NodeId node : nodes)

@@ -13,6 +13,13 @@ namespace ferry::cli {
 
 using protocol::Launcher;
 
+void GiveUp::on_view(std::span<const protocol::NodeView> views) {
+  for (NodeId node = 0; node < views.size(); ++node) {
+    if (const Duration began = views[node].report.disk_copy.began; began != Duration())
+      copied_at_[node] = began;
+  }
+}
+
 // Stand-in nodes are all on this machine.
 void GiveUp::examine(const std::vector<NodeId>& nodes, std::function<void(Verdict)> done) {
   if (spec_.agents.launcher == Launcher::stand_in) return done({nodes});
@@ -29,7 +36,8 @@ void GiveUp::await_turn(Place examination) {
                                    agent::format_job_id(spec_.id)};
   for (const NodeId node : examination->nodes) {
     roles.insert(role_of(spec_.nodes[node]));
-    arguments.push_back("--examine=" + spec_.nodes[node].name);
+    arguments.push_back(
+        fmt::format("--examine={},{}", spec_.nodes[node].name, copied_at_[node] / 1ns));
   }
   if (examination->locks && !examination->locks->try_to_take(roles))
     return examination->timer->after(timeouts::rejoin_poll_interval,
@@ -51,10 +59,12 @@ void GiveUp::end(Place examination, const Result<std::string>& output) {
   Verdict verdict{.turn = examination->locks};
   for (const NodeId node : examination->nodes) {
     const auto finding = findings.find(spec_.nodes[node].name);
-    if (finding != findings.end() && *finding == "") {
-      verdict.free.push_back(node);
+    if (finding == findings.end()) {
+      verdict.kept[node] = "";
+    } else if (const auto reason = finding->get<std::string>(); !reason.empty()) {
+      verdict.kept[node] = reason;
     } else {
-      verdict.kept[node] = finding != findings.end() ? finding->get<std::string>() : "";
+      verdict.free.push_back(node);
     }
   }
   const auto done = std::move(examination->done);

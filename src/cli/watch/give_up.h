@@ -6,6 +6,7 @@
 
 #include "cli/rejoin/role_locks.h"
 #include "cli/watch/programs.h"
+#include "protocol/view.h"
 
 namespace ferry::cli {
 
@@ -18,6 +19,9 @@ class GiveUp {
   };
 
   GiveUp(net::Loop& loop, const protocol::JobSpec& spec) : loop_(loop), spec_(spec) {}
+
+  // A node's later agent, as after a reboot, does not know when ranks copied its files.
+  void on_view(std::span<const protocol::NodeView> views);
 
   // The nodes must have no agent of this job any more. Under Slurm they are in one allocation.
   void examine(const std::vector<NodeId>& nodes, std::function<void(Verdict)> done);
@@ -38,10 +42,12 @@ class GiveUp {
   net::Loop& loop_;
   const protocol::JobSpec& spec_;
   std::list<Examination> examinations_;
+  std::map<NodeId, Duration> copied_at_;  // see DiskCopy
 };
 
-// What examine() has another process do, since it blocks. It prints its findings.
-Result<> examine_machines(const std::string& job, const std::vector<std::string>& names);
+// What examine() has another process do, since it blocks. It prints its findings. Each of
+// `machines` is NAME,NANOSECONDS, with the time of the last copy that is known.
+Result<> examine_machines(const std::string& job, const std::vector<std::string>& machines);
 
 // Before a machine of a script leaves the job.
 Result<> record_departure(const protocol::JobSpec& spec, NodeId node);

@@ -233,6 +233,7 @@ void SchedulerWatch::note_ranks(NodeId id, const protocol::NodeSummary& report) 
 }
 
 void SchedulerWatch::on_view(std::span<const protocol::NodeView> views) {
+  allocations_.on_view(views);
   protocol::NodesDown down;
   for (NodeId id = 0; id < views.size(); ++id) {
     note_ranks(id, views[id].report);

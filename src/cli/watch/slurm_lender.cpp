@@ -26,7 +26,14 @@ class SlurmLender : public Lender {
   }
 
   void withdraw(const std::string& role) override {
-    end_unused([&](const Member& each) { return each.role == role && each.node.empty(); });
+    const Result<> ended = roster().and_then([&](const Roster& now) {
+      std::vector<std::string> ids;
+      for (const Member& member : now.members) {
+        if (member.role == role && member.node.empty()) ids.push_back(member.allocation);
+      }
+      return scheduler::end_allocations(ids);
+    });
+    if (!ended) log_warning("scheduler: cannot cancel a request: {}", ended.error().message);
   }
 
   // The first allocation shrinks only with --hand-back, and dismisses its agents by itself.
@@ -116,16 +123,20 @@ class SlurmLender : public Lender {
     return in_use && in_use->empty();
   }
 
-  // The order is repeated until Slurm takes it.
   void cancel(const Loan& loan) {
     const Result<> ended = scheduler::end_allocations({loan.allocation});
-    if (ended) {
-      cancellations_.erase(loan.allocation);
-      return say("handed {} back to Slurm", loan.machine);
-    }
-    const auto [retry, is_first] = cancellations_.try_emplace(loan.allocation, loop_);
-    if (is_first) say("cannot give {} back yet: {}", loan.machine, ended.error().message);
-    retry->second.after(timeouts::borrow_retry_max, [this, loan] { cancel(Loan(loan)); });
+    if (ended) return say("handed {} back to Slurm", loan.machine);
+    say("cannot give {} back yet: {}", loan.machine, ended.error().message);
+    uncancelled_.insert(loan.allocation);
+    next_cancel_.every(timeouts::borrow_retry_max, [this] { cancel_again(); });
+  }
+
+  // Until the queue shows the effect. The roles' locks are gone, so a run may have begun there.
+  void cancel_again() {
+    end_unused([this](const Member& each) { return uncancelled_.contains(each.allocation); });
+    if (const Result<Roster> now = roster())
+      std::erase_if(uncancelled_, [&](const std::string& id) { return now->find(id) == nullptr; });
+    if (uncancelled_.empty()) next_cancel_.cancel();
   }
 
   Result<Loan> find_loan(const protocol::borrow::Ask& wish) {
@@ -134,8 +145,7 @@ class SlurmLender : public Lender {
     std::ignore = scheduler::end_allocations(now.doubles);
     const Member* waiting = nullptr;
     for (const Member& member : now.members) {
-      if (member.role != wish.role || is_in_job(member) ||
-          cancellations_.contains(member.allocation))
+      if (member.role != wish.role || is_in_job(member) || uncancelled_.contains(member.allocation))
         continue;
       if (member.node.empty()) waiting = &member;
       if (member.node.empty() || member.is_preempted) continue;
@@ -183,7 +193,8 @@ class SlurmLender : public Lender {
   Instant read_at_;
   bool has_borrowed_ = false;                                   // or has asked to
   std::map<std::string, std::vector<std::string>> exclusions_;  // of each role's last request
-  std::map<std::string, net::Timer> cancellations_;             // that have failed, by allocation
+  std::set<std::string> uncancelled_;                           // members that have left the job
+  net::Timer next_cancel_{loop_};
 };
 
 }  // namespace

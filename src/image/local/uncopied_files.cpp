@@ -37,8 +37,9 @@ bool is_as_copied_early(const EarlyCopies& copies, const std::string& path, cons
                              });
 }
 
-// A directory that cannot be listed hides files from this walk that the job has named.
+// A boot may clear a root. One that cannot be listed hides files that the job has named.
 bool lacks_files(const WalkRules& rules, const DiskCopy& copy, std::uint64_t found) {
+  if (unix_time() - read_clock(CLOCK_BOOTTIME) > copy.began) return false;
   const auto root = std::ranges::find(copy.roots, rules.root, &DiskCopy::Root::path);
   return root != copy.roots.end() && found < root->files && access(rules.root.c_str(), R_OK) == 0;
 }

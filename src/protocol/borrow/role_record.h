@@ -18,6 +18,8 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "protocol/ids.h"
 
