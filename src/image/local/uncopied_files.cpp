@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "base/kernel_time.h"
 #include "image/local/early_list.h"
 #include "image/local/guarded.h"
 #include "image/local/paths.h"
