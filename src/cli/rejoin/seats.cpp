@@ -101,6 +101,7 @@ Result<bool> are_seats_right(const protocol::JobSpec& spec, const ScriptFiles& s
     if (role.member == nullptr && !script.roster().first.contains(name)) {
       if (is_split()) return false;
     } else if (with_ranks.contains(name) && role.start > Start::on_any_machine) {
+      if (is_carrier() && role.start != Start::never) continue;  // it needs only what has names
       if (is_split() && !is_carrier() && role.start != Start::after_recovery) return false;
       return fail("{}", describe_obstacle(name, role));
     }
