@@ -83,17 +83,10 @@ struct WatchArguments {
   bool stands_by = false;
   bool is_of_launcher = false;
   std::string stops_for;
+  std::vector<std::string> examined;
 };
 
 Result<int> watch(const WatchArguments& options) {
-  ignore_signals_meant_for_job();
-  if (!options.stops_for.empty()) {
-    const auto launcher = parse_number<Incarnation>(options.stops_for);
-    if (!launcher)
-      return give_up(exit_bad_usage, {"--stop-for is for launchers; use `ferry stop`"});
-    FERRY_TRY(keep_stop(*launcher));
-    return 0;
-  }
   Result<Contact> contact = await_job(options.job);
   Result<protocol::JobSpec> spec = contact.and_then(await_spec);
   if (!spec) return 0;  // the job has already ended
@@ -106,7 +99,9 @@ Result<int> watch(const WatchArguments& options) {
   // Under Slurm the launcher's watch speaks to the user, so it never gives way to a later one.
   const bool is_slurm = spec->agents.launcher == protocol::Launcher::slurm;
   const bool takes_over = is_slurm && !options.stands_by;
-  WatchClaim claim(loop, *contact, takes_over, [&] { loop.stop(); });
+  const Duration probation =
+      options.stands_by && spec->rejoin_config.borrows ? timeouts::watch_probation : Duration();
+  WatchClaim claim(loop, *contact, takes_over, probation, [&] { loop.stop(); });
   const auto follow_claim = [&] {
     if (!is_slurm || !(takes_over || claim.is_granted())) return scheduler_watch.reset();
     if (!scheduler_watch) scheduler_watch.emplace(loop, *spec, contact->credentials, returns);
@@ -121,7 +116,7 @@ Result<int> watch(const WatchArguments& options) {
     returns.update(nodes);
     follow_claim();
     if (borrowing && (takes_over || claim.is_granted())) borrowing->on_view(nodes);
-    if (scheduler_watch) return scheduler_watch->report_down_nodes(nodes);
+    if (scheduler_watch) return scheduler_watch->on_view(nodes);
     if (!claim.is_granted()) return;
     for (const NodeId node : returns.due()) returns.restart(node);
   };
@@ -156,6 +151,20 @@ Result<int> watch(const WatchArguments& options) {
   return 0;
 }
 
+Result<int> choose_task(const WatchArguments& options) {
+  ignore_signals_meant_for_job();
+  if (!options.stops_for.empty()) {
+    const auto launcher = parse_number<Incarnation>(options.stops_for);
+    if (!launcher)
+      return give_up(exit_bad_usage, {"--stop-for is for launchers; use `ferry stop`"});
+    FERRY_TRY(keep_stop(*launcher));
+    return 0;
+  }
+  if (!options.examined.empty())
+    return examine_machines(options.job, options.examined).map([] { return 0; });
+  return watch(options);
+}
+
 }  // namespace
 
 Action declare_watch(Syntax& syntax) {
@@ -170,7 +179,9 @@ Action declare_watch(Syntax& syntax) {
   syntax.flag("--stand-by", options->stands_by, "Exit if the job still has another watch");
   syntax.option("--stop-for", "LAUNCHER", options->stops_for,
                 "For launchers: only stop the job, as soon as its ranks can be reached");
-  return [options] { return watch(*options); };
+  syntax.option("--examine", "NODE,TIME", options->examined,
+                "For `ferry watch`: only print whether the node may be given up");
+  return [options] { return choose_task(*options); };
 }
 
 }  // namespace ferry::cli

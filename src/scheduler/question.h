@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/timeouts/commands.h"
 #include "net/socket.h"
 
 namespace ferry::scheduler {
@@ -48,22 +49,62 @@ Question<T> follow_up(Question<T> first, Choose choose) {
   };
 }
 
-// Runs the loop until it is stopped, or until the scheduler has had its time. Returns the error for
-// the second case.
-Error run_with_deadline(net::Loop& loop);
+Error error_of_silence();
+
+// Gives that error once the scheduler has had its time.
+template <class T>
+Question<T> with_deadline(Question<T> question) {
+  struct Asking {
+    explicit Asking(net::Loop& loop) : deadline(loop) {}
+    net::Timer deadline;
+    net::Pending answer;
+  };
+  return [question = std::move(question)](net::Loop& loop, const Hear<T>& hear) {
+    auto asking = std::make_shared<Asking>(loop);
+    asking->deadline.after(timeouts::slurm_query, [&answer = asking->answer, hear] {
+      answer.reset();
+      hear(tl::unexpected(error_of_silence()));
+    });
+    asking->answer = question(loop, [&deadline = asking->deadline, hear](Result<T> answer) {
+      deadline.cancel();
+      hear(std::move(answer));
+    });
+    return net::Pending(asking);
+  };
+}
 
 // Blocks.
 template <class T>
 Result<T> ask(const Question<T>& question) {
   net::Loop loop;
   std::optional<Result<T>> answer;
-  const net::Pending pending = question(loop, [&](Result<T> outcome) {
+  const net::Pending pending = with_deadline(question)(loop, [&](Result<T> outcome) {
     answer = std::move(outcome);
     loop.stop();
   });
-  const Error silence = run_with_deadline(loop);
-  if (!answer) return tl::unexpected(silence);
+  while (!answer) loop.run();
   return std::move(*answer);
+}
+
+// After that many failures of one command: waits until the scheduler answers another question, and
+// returns whether to try again.
+bool awaits_next_attempt(int failures);
+
+// The one rule for repeats. The scheduler's commands fail alike when it refuses, and when it is
+// busy or restarts. So `attempt` is repeated a few times, each time once the scheduler answers
+// again. An error is then a refusal, or means that it has stayed away. An order must be harmless if
+// it is carried out twice. Blocks.
+template <class Attempt>
+auto patiently(Attempt attempt) {
+  for (int failures = 1;; ++failures) {
+    auto answer = attempt();
+    if (answer || lacks_commands(answer.error()) || !awaits_next_attempt(failures)) return answer;
+  }
+}
+
+template <class T>
+Result<T> ask_patiently(const Question<T>& question) {
+  return patiently([&] { return ask(question); });
 }
 
 }  // namespace ferry::scheduler

@@ -83,6 +83,7 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
                     scheduler::in_allocation() && !from_launch &&
                     spec.nodes[self].allocation.empty() &&
                     scheduler::own_allocation() != spec.agents.allocation;
+  job.was_lent = spec.rejoin_config.borrows && spec.nodes[self].generation() > 0;
   job.directories = directories_of(spec);
   // A loss of power may have brought back what an aborted move had removed. The search clears that.
   if (!from_launch && spec.agents.launcher != protocol::Launcher::stand_in) {
@@ -221,9 +222,11 @@ void Service::note_real_paths(JobId id, bool are_in_use) {
 image::home::Tenure Service::tenure_of(JobId job) const {
   if (!knows(job)) return {Site::regained};
   const KnownJob& known = jobs_.at(job);
-  const bool has_own_place = std::ranges::count(known.first_nodes, known.self) > 0;
-  if (!known.from_launch) return {Site::regained, {}, known.directories, has_own_place};
-  return {Site::kept, known.ranks_left, known.directories, has_own_place};
+  return {.site = known.from_launch ? Site::kept : Site::regained,
+          .ranks_left = known.from_launch ? known.ranks_left : Duration(),
+          .work_directories = known.directories,
+          .has_own_place = std::ranges::count(known.first_nodes, known.self) > 0,
+          .was_lent = !known.from_launch && known.was_lent};
 }
 
 void Service::note_risk(JobId id, bool is_at_risk) {

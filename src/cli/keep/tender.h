@@ -3,7 +3,9 @@
 #pragma once
 
 #include "cli/keep/roles_plan.h"
+#include "cli/rejoin/role_files.h"
 #include "cli/rejoin/seats.h"
+#include "scheduler/cluster.h"
 #include "scheduler/submission.h"
 
 namespace ferry::cli {
@@ -15,7 +17,10 @@ class Tender {
 
   void forget_earlier_starts() const;
 
-  // Gives each node an allocation of its own, and returns once all of them run.
+  Result<> check_requests() const;  // an error if Slurm would start none
+
+  // Gives each node an allocation of its own, and returns once all of them run. After an error the
+  // job has not shrunk.
   Result<> split();
 
   // Returns when the script's allocation has ended. Without split(), each node leaves the first
@@ -27,7 +32,7 @@ class Tender {
     std::uint32_t cpus = 0;
     std::string holder;  // the allocation that the next two are about
     Instant noticed_end = never;
-    bool has_warned = false;
+    Warned warned = Warned::not_yet;
     bool stays_in_first = false;  // since it could not be moved out
     pid_t carrier = 0;
     Instant next_carry;
@@ -37,14 +42,17 @@ class Tender {
   };
 
   Tender() = default;
-  std::set<std::string> find_leaving(const scheduler::Roster& roster) const;
+  Result<> give_up_nodes();
+  void await_nodes();
+  std::set<std::string> find_leaving(const scheduler::Roster& roster);
   void serve(const scheduler::Roster& roster);
-  void follow_holder(const std::string& name, Role& role, const RolePlan& plan);
+  void follow_holder(const std::string& name, Role& role, const RolePlan& plan,
+                     const protocol::borrow::RoleFiles& files);
   void request(const std::string& name, Role& role, const scheduler::Roster& roster,
                std::optional<std::string> machine = {});
   void carry(const std::string& name, Role& role);
   void reap_carrier(const std::string& name, Role& role, const scheduler::Roster& roster);
-  void warn(Role& role, const scheduler::Member& holder);
+  void warn(Role& role, const scheduler::Member& holder, bool has_successor);
   std::vector<std::string> excluded_machines(const scheduler::Roster& roster) const;
 
   std::string first_;
@@ -52,8 +60,14 @@ class Tender {
   std::optional<scheduler::Warning> warning_;
   std::map<std::string, Role> roles_;
   std::optional<RoleLocks> locks_;
+  scheduler::ByNode<scheduler::NodeState> states_;  // of the machines in asked_about_
+  std::set<std::string> asked_about_;
+  Instant next_states_;
   bool has_begun_ = false;  // the script runs
 };
+
+// `ferry keep --tend`. Standard input is the lock of the job's shape, which this decides.
+Result<int> tend_script();
 
 // Waits until no job has ranks in the role, and then moves the local files of that allocation to
 // the role's next machine.

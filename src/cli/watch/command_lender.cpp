@@ -1,6 +1,7 @@
 #include "agent/contact.h"
 #include "base/log.h"
 #include "base/text.h"
+#include "base/timeouts/rejoin.h"
 #include "cli/watch/lender.h"
 
 namespace ferry::cli {
@@ -18,9 +19,24 @@ class CommandLender : public Lender {
     const std::string script = fmt::format(
         R"(host=$(/bin/sh -c "$0") || {{ status=$?; echo "$host"; exit $status; }}; echo "{}$host")",
         answer_mark);
-    programs_.run(shell(wish.name, {script, spec_.rejoin_config.borrow_command}),
-                  [done](const Result<std::string>& output) { done(read_answer(output)); });
+    Request& request = requests_.try_emplace(wish.role, loop_).first->second;
+    request.node = wish.name;
+    const auto end = [this, role = wish.role, done](const Result<Loan>& answer) {
+      requests_.erase(role);
+      done(answer);
+    };
+    const auto hear = [end, &request](const Result<std::string>& output) {
+      request.timer.after(0s, [end, output] { end(read_answer(output)); });
+    };
+    request.program = scheduler::output_of(
+        shell(wish.name, {script, spec_.rejoin_config.borrow_command}))(loop_, hear);
+    request.timer.after(timeouts::borrow_command, [end, &request] {
+      say_it_is_cut_off(request);
+      end(fail("--borrow-command has not ended in {:g} s", to_seconds(timeouts::borrow_command)));
+    });
   }
+
+  bool may_release(NodeId) const override { return !spec_.rejoin_config.release_command.empty(); }
 
   void release(const Loan& loan, bool, const std::string&) override {
     if (spec_.rejoin_config.release_command.empty()) return;
@@ -34,11 +50,25 @@ class CommandLender : public Lender {
   }
 
   void finish() override {
+    for (const auto& [role, request] : requests_) say_it_is_cut_off(request);
+    requests_.clear();
     is_finishing_ = true;
     while (releases_ > 0) loop_.run();
   }
 
  private:
+  struct Request {
+    explicit Request(net::Loop& loop) : timer(loop) {}
+
+    std::string node;
+    net::Pending program;
+    net::Timer timer;
+  };
+
+  static void say_it_is_cut_off(const Request& request) {
+    say("--borrow-command for {} is killed; release any machine that it has started", request.node);
+  }
+
   static Result<Loan> read_answer(const Result<std::string>& output) {
     if (!output) {
       const std::vector<std::string_view> lines = split(output.error().message, "\n");
@@ -59,7 +89,8 @@ class CommandLender : public Lender {
 
   net::Loop& loop_;
   const protocol::JobSpec& spec_;
-  std::size_t releases_ = 0;  // that run
+  std::map<std::string, Request> requests_;  // by role
+  std::size_t releases_ = 0;                 // that run
   bool is_finishing_ = false;
   Programs programs_;
 };
