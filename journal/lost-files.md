@@ -4,7 +4,7 @@ Release 0.3.0 had 100 known ways in which its handling of files could lose data,
 A moved rank could write where nothing travels, a spare's input was writable, times stood in for proof that a disk was the one that had been left, and places were mapped by guess.
 
 Each entry was to end in one of three ways: fixed, with a test; refused by name before the commit; or as a [limit](../docs/limits.md), with a proof that a second reader has checked. Every second reader was a model.
-Not all did. What is open is among the [known issues](../docs/known-issues.md).
+Not all did. What is open is among the [known issues](../README.md#known-issues).
 
 | End | Meaning | Rows |
 |---|---|---|

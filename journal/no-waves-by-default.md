@@ -10,7 +10,7 @@ All faults that cost data or the job need one thing: local files that travel. Be
 
 ## The options
 
-The figures are an ordinary user's drains of the row `full`, from [where a drain goes](where-a-drain-goes.md). Nothing was timed anew.
+The figures are an ordinary user's drains of the row `full`, from [where a drain goes](where-a-drain-goes.md).
 
 | Option | Seconds lost | Verdict |
 |---|---|---|
@@ -23,6 +23,15 @@ The figures are an ordinary user's drains of the row `full`, from [where a drain
 
 Separate machines nearly always have disks of their own, so in practice a default drain takes no waves. On `full`, an ordinary user's job then loses two to three times as much progress, and root's loses 4.2 s in place of 2.4 s.
 With a plain copy the longest stall is 5.6 s in place of 0.2 s. At 100 Gbit/s nothing is lost, since both methods cost 2.2 s there. `--method waves` still takes them.
+
+Both defaults were then timed in turn on one machine, as an ordinary user, with `bench/run --short full --drains 1 --as-user`. Every digest was right.
+
+| Commit | Seconds lost | Longest stall | Until empty |
+|---|---|---|---|
+| e99951c8, in waves | 3.36, 2.66, 2.50 | 0.43, 0.18, 0.15 | 17.9, 13.4, 12.6 |
+| fd07d9e3, with one commit | 7.37, 6.92, 6.20 | 5.60, 5.65, 5.63 | 7.7, 9.1, 8.2 |
+
+The second of the new drains was a pre-copy, which gained nothing, and the others were plain copies.
 
 A forecast on a link of unknown speed used to skip only waves behind a gate. It now skips all, so that this part of the choice stays in use and tested.
 

@@ -4,7 +4,7 @@ Release 0.3.0 listed 44 ways in which a job could get a wrong answer or lose a r
 It also listed 46 ways in which a healthy job could end or hang.
 
 Each entry was to end in one of three ways: fixed, with a test; refused by name before the commit; or as a [limit](../docs/limits.md), with a proof that a second reader has checked. Every second reader was a model.
-Not all did. What is open is among the [known issues](../docs/known-issues.md).
+Not all did. What is open is among the [known issues](../README.md#known-issues).
 
 | End | Meaning | Wrong answers (W) | Ended jobs (J) |
 |---|---|---|---|

@@ -5,7 +5,7 @@ what it will touch, and which of the destination's files stand for its own. Now 
 
 An entry *moves* rightly, is *refused* by name, or is a [limit](../docs/limits.md). A name with a slash is a case in [tests/reproducers](../tests/reproducers/README.md).
 A case of the kind "must not harm" accepts a right move or a refusal, so the third column gives the rule that applies. *Open* marks a remainder that is among the
-[known issues](../docs/known-issues.md#a-rare-program-can-get-another-result-or-lose-data).
+[known issues](../README.md#a-program-can-get-another-result-or-lose-data).
 
 A refusal or a stop is no fix. Entries 2, 3, 19, 22, 24 and 28 end only by a refusal, and with its `--accept` the fault remains. So do parts of 4, 5, 12, 17 and 18, and 1, 7 and 10 for a user who parts a group.
 The pids of entry 31 end by a stop. [Some cases pass by an edit](changed-tests.md#weaker-because-the-product-now-promises-less-or-the-fault-is-a-limit), and are no evidence of more.

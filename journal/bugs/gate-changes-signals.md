@@ -16,6 +16,8 @@ That can be a whole time step, in which the kernel merges a second signal or cho
 
 The first three were only reasoned.
 
+**Cost.** None can be measured. In three alternating runs of three trials each, a message of 8 bytes within a node took 0.25 to 0.58 µs at e99951c8, and 0.25 to 0.52 µs at fd07d9e3. The medians were 0.484 and 0.482 µs.
+
 **Tests.** `waves/two-signals-become-one`, `waves/handler-writes-file-between-waves`, `test_a_signal_waits_until_its_thread_has_left_the_librarys_lock`, and `ClosedGate.RunsEachHandlerAtOnce`. The last replaces a test that demanded the old delay.
 
 **Found by.** An independent tester (a model).
