@@ -4,7 +4,7 @@
 
 **Cause.** A round removed first, and went by the names that the store had at that moment.
 
-**Fix.** Removals come last, and go by the same look as the files. A copy stays while a file that was made after it has not come.
+**Fix.** Removals come last, and go by the same look as the files. A copy stays while a finished file that was made after it has not come. At first a draft counted too, so a marker that the model had removed stayed beside a mix of two checkpoints. A second reader (a model) found that (`files/old-marker-vouches-for-mixed-files`).
 
 **Cost.** The first node needs room for both versions for a moment.
 

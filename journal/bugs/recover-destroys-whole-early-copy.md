@@ -6,7 +6,7 @@
 
 **Fix.** If the store's agent has died and the store [shows lost writes](../early-rounds.md#a-store-that-has-lost-writes), each outdated copy is kept as `NAME.before-ferry-ID`.
 
-A second reader (a model) found that the first signs missed a rewrite in place whose times had reached the disk without its data (`files/recover-undoes-rewrite-in-place`). That is a sign now.
+A second reader (a model) found that the first signs missed a rewrite in place whose times had reached the disk without its data (`files/recover-undoes-rewrite-in-place`). They also missed a history that had lost its end (`files/recover-shortens-whole-history`). Both are signs now.
 
 **Cost.** A job that was killed while it had a new empty file leaves such spare versions too.
 

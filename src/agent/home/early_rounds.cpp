@@ -11,6 +11,8 @@ namespace {
 // A job whose every file is outdated must not fill its own log.
 constexpr std::size_t files_in_a_line_max = 5;
 constexpr std::size_t lines_max = 100;
+// Of rounds in a row. A move or the end of the job fails fewer.
+constexpr std::size_t refusals_in_silence_max = 6;
 
 }  // namespace
 
@@ -103,7 +105,14 @@ void EarlyRounds::ship(const std::shared_ptr<Root>& root) {
 void EarlyRounds::finish(const std::shared_ptr<Root>& root, const std::string& node,
                          const Result<Summary>& answer) {
   move_check_.cancel();
+  const bool was_refused =
+      !answer && shipment_ && shipment_->has_reached_agent() && !host_.is_moving();
   shipment_.reset();
+  root->refusals = was_refused ? root->refusals + 1 : 0;
+  if (const auto store = root->store.lock(); store && root->refusals == refusals_in_silence_max)
+    host_.tell_of_outdated(
+        node, {fmt::format("the files in {} ({})", store->roots()[root->index].record.root,
+                           answer.error().message)});
   if (!answer) {
     log_debug("files: no early copies: {}", answer.error().message);
     root->next_look = std::max(root->next_look, Clock::now() + timeouts::early_retry);

@@ -35,6 +35,7 @@ class EarlyRounds {
     std::size_t index = 0;
     std::shared_ptr<image::home::EarlySender> sender;
     Instant next_look;
+    std::size_t refusals = 0;
   };
 
   std::optional<FirstNode> home_of(const Root& root) const;

@@ -35,12 +35,14 @@ bool lies_in_same_directories(const EarlyRoot& early, std::string path, const Ve
 }
 
 // The disk has got the file's new times, and not all its data.
-bool lacks_data(const EarlyCopy& copy, const FileState& after, const Versions& versions) {
+bool lacks_data(const EarlyRoot& early, const EarlyCopy& copy, const FileState& after,
+                const Versions& versions) {
   const FileState& whole = *copy.present;
   const FileState* left = find(versions.before, copy.path);
   if (have_equal_contents(after, whole)) return false;
   return (after.size < whole.size && after.size % (4 * kibibyte) == 0) ||
          after.contents_digest == 0 ||
+         (after.size < whole.size && early.real().starts_with(copy.path, after)) ||
          (is_same_file(copy, versions) && (after.modified == whole.modified ||
                                            (left != nullptr && have_equal_contents(after, *left))));
 }
@@ -50,7 +52,8 @@ bool shows_lost_write(const EarlyRoot& early, const EarlyCopy& copy, const Versi
   if (!copy.present || !S_ISREG(copy.present->mode)) return false;
   const FileState& whole = *copy.present;
   const FileState* after = find(versions.after, copy.path);
-  if (after != nullptr && S_ISREG(after->mode) && lacks_data(copy, *after, versions)) return true;
+  if (after != nullptr && S_ISREG(after->mode) && lacks_data(early, copy, *after, versions))
+    return true;
   std::string nearest = copy.path;
   while (nearest != "." && !versions.after.contains(nearest))
     nearest = local::directory_of(nearest);

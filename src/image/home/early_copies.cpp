@@ -37,9 +37,11 @@ Result<FileState> finish_draft(int draft, const OfferedFile& file) {
 }
 
 // What has been written over seconds, a little at a time, is a log. Anything else that grows is a
-// file that is half written.
+// file that is half written. Only a digest from the look shows that its start is still that of
+// then.
 bool counts_as_finished(const OfferedFile& file, Progress progress) {
-  return progress == Progress::resting || (progress == Progress::growing_slowly && file.has_waited);
+  return progress == Progress::resting ||
+         (progress == Progress::growing_slowly && file.has_waited && file.has_digest);
 }
 
 class EarlyRound {
@@ -63,9 +65,7 @@ class EarlyRound {
       if (!must_wait_) FERRY_TRY(stage(unit, room, drafts));
     }
     FERRY_TRY(send_message(stream_, std::optional<std::uint64_t>()));
-    if (!must_wait_) FERRY_TRY(drafts.publish());
-    if (!must_wait_) root_.withdraw(without_last_versions());
-    FERRY_TRY(root_.save());
+    if (const Result<> done = conclude(drafts); !done) decline_the_rest(done.error());
     FERRY_TRY(send_each(stream_, answers_));
     return send_message(stream_, must_wait_);
   }
@@ -83,6 +83,19 @@ class EarlyRound {
     bool is_in_flux = false;
     bool replaces = false;  // an earlier directory of copies
   };
+
+  Result<> conclude(EarlyDrafts& drafts) {
+    if (!must_wait_) FERRY_TRY(drafts.publish());
+    if (!must_wait_) root_.withdraw(without_last_versions());
+    return root_.save();
+  }
+
+  // The user must hear of a disk that is too full even for the list.
+  void decline_the_rest(const Error& error) {
+    for (Answer& answer : answers_) {
+      if (answer.kind == Reply::postponed && !must_wait_) answer = declined(error.message);
+    }
+  }
 
   void judge(std::size_t index) {
     const OfferedFile& file = offer_[index];
@@ -218,9 +231,10 @@ class EarlyRound {
   void note_busy(const Wanted& wanted, Progress progress, bool is_in_new_directory) {
     const OfferedFile& file = offer_[wanted.index];
     answers_[wanted.index].kind = Reply::busy;
+    if (progress != Progress::gone) unfinished_.insert(wanted.index);
     if (!wanted.here && !is_in_new_directory) return;
     must_wait_ |= !file.has_waited;
-    if (wanted.here && file.has_waited && progress == Progress::changing)
+    if (wanted.here && file.has_waited && progress >= Progress::changing)
       answers_[wanted.index].reason = "the ranks keep rewriting it, or have locked it";
   }
 
@@ -316,15 +330,17 @@ class EarlyRound {
     return {};
   }
 
-  // A file that has not come may be the successor of any that was written before it was made. A
-  // directory stays or goes as a whole.
+  // A finished file that has not come may be the successor of any that was written before it was
+  // made. One that is still being written has replaced nothing. A directory stays or goes as a
+  // whole.
   std::set<std::string> without_last_versions() const {
     std::set<std::string> lost = lost_;
     std::erase_if(lost, [this](const auto& path) { return root_.find(path) == nullptr; });
     Duration made = Duration::min();
     for (std::size_t index = 0; index < offer_.size(); ++index) {
       const FileState& file = offer_[index].state;
-      if (S_ISDIR(file.mode) || answers_[index].kind == Reply::taken) continue;
+      if (S_ISDIR(file.mode) || answers_[index].kind == Reply::taken || unfinished_.contains(index))
+        continue;
       made = std::max(made,
                       file.born != Duration() ? std::min(file.born, file.modified) : file.modified);
     }
@@ -350,7 +366,8 @@ class EarlyRound {
   std::map<std::string, std::optional<std::size_t>> directories_;
   std::map<std::string, Reply> refusals_;  // for what is in the other directories
   std::vector<Unit> units_;
-  bool must_wait_ = false;  // for a file to rest
+  std::set<std::size_t> unfinished_;  // of the offer
+  bool must_wait_ = false;            // for a file to rest
 };
 
 }  // namespace

@@ -142,8 +142,9 @@ std::optional<EarlySender::Pending> EarlySender::check(const std::string& path,
   if (!looks_unchanged && writers_.is_locked(status)) return file;
   if (S_ISREG(status.mode)) {
     const Duration began = cpu_time_of_this_thread();
-    file.digest = file.is_doubtful || looks_unchanged ? read_digest(top_.get(), path, status)
-                                                      : offer.digest_on_arrival(now);
+    file.digest = file.is_doubtful || looks_unchanged || (sent != nullptr && sent->busy_since)
+                      ? read_digest(top_.get(), path, status)
+                      : offer.digest_on_arrival(now);
     reading_cpu_time_ += cpu_time_of_this_thread() - began;
   }
   if (!looks_unchanged) return file;
