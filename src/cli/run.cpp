@@ -29,9 +29,11 @@
 #include "cli/launch_line/srun_stand_in.h"
 #include "cli/launch_line/step_files.h"
 #include "cli/logging/logging.h"
+#include "cli/moves/options.h"
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
 #include "cli/rejoin/seats.h"
+#include "cli/script/job_shape.h"
 #include "cli/seconds.h"
 #include "cli/status/parting.h"
 #include "cli/subcommands.h"
@@ -62,6 +64,7 @@ struct RunArguments : LaunchLine {
   std::optional<double> health_seconds;
   std::optional<double> notice_seconds;
   std::optional<std::string> late_signal;
+  std::optional<Setting> drain_method;
   std::string event_log;
   std::vector<std::string> accept;
   DeclaredDirectories directories;
@@ -111,6 +114,7 @@ void declare_ranks(Syntax& syntax, RunOptions& job) {
 }
 
 void declare_auto_drain_config(Syntax& syntax, RunArguments& options) {
+  syntax.follow_setting("drain", "--method", options.drain_method);
   // With a busy loop on one of 16 nodes, steps were back within 5% after 20 to 21 s. Off, since a
   // drain uses up a spare and stalls the job, and early rules drained nodes for no gain. Turn it on
   // for a long job with spares on shared nodes. See journal/slow-nodes.md.
@@ -166,6 +170,11 @@ Result<protocol::AutoDrainConfig> plan_auto_drain_config(const RunArguments& opt
   if (options.late_signal) {
     auto_drain_config.late_signal =
         FERRY_TRY(parse_warning_signal("--late-signal", *options.late_signal));
+  }
+  if (const std::optional<Setting>& setting = options.drain_method) {
+    const Result<move::Method> method = parse_method(setting->value.value_or(""));
+    if (!method) return fail("{}: {}", setting->place(), method.error().message);
+    auto_drain_config.method = *method;
   }
   return auto_drain_config;
 }
@@ -358,7 +367,7 @@ int follow(net::Loop& loop, const RunArguments& options, Launch& launch, Foregro
 // `then` is left with what this process has to do once it is no launcher any more. After an error,
 // no rank has started.
 Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog log,
-                              net::Task& then) {
+                              HeldSeats& seats, net::Task& then) {
   net::Loop loop;
   Launch launch(loop, std::move(plan));
   std::optional<Foreground> foreground;
@@ -383,7 +392,7 @@ Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog l
     return Result<>();
   });
   launch.start_watch();
-  release_roles_without_ranks(launch.spec());
+  seats.note_agents_run();
   if (options.detach) {
     say("job {0} has started; `ferry attach --job {0}` takes up its input and output",
         launch.spec().name);
@@ -398,7 +407,7 @@ Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog l
 
 // After an error, no rank has started. `logging` is started by the first try that gets that far.
 Result<int> try_launch(const RunArguments& options, Plan plan, const LogOptions& log_options,
-                       std::optional<Logging>& logging) {
+                       HeldSeats& seats, std::optional<Logging>& logging) {
   protocol::JobSpec& spec = plan.spec;
   spec.rules.all_ranks_get_input = options.stand_in.has_input_for_all && spec.input_source;
   const bool is_open_mpis =
@@ -424,8 +433,9 @@ Result<int> try_launch(const RunArguments& options, Plan plan, const LogOptions&
   note_launch(spec, plan.places);
   net::Task then;
   const Result<int> exit_status =
-      launch_and_follow(options, std::move(plan), std::move(*log), then);
+      launch_and_follow(options, std::move(plan), std::move(*log), seats, then);
   if (then) then();
+  if (exit_status == protocol::exit_stopped_by_ferry) seats.end_script_if_node_is_lost();
   if (options.hand_back && !is_stand_in(options)) warn_of_outdated_variables();
   log_info("launcher exits with status {}", exit_status.value_or(protocol::exit_stopped_by_ferry));
   return exit_status;
@@ -435,7 +445,13 @@ int run(RunArguments& options) {
   const Result<LogOptions> log_options = read_log_options(options.job.log_directory);
   if (!log_options) return give_up(exit_bad_usage, log_options.error());
   options.job.log_directory = log_options->directory;
+  const Shape shape = learn_shape();
   Result<Plan> plan = plan_job(options);
+  if (shape == Shape::undecided) {
+    if (!options.stand_in.srun.empty()) leave_unfit_step_to_slurm(options, plan);
+    if (plan && plan->launcher == Launcher::slurm && decide_shape() == Shape::split)
+      plan = plan_job(options);
+  }
   const StepTurn turn =
       options.stand_in.srun.empty() ? StepTurn() : take_turn_as_step(options, plan);
   if (turn.outdates_plan) plan = plan_job(options);
@@ -444,8 +460,16 @@ int run(RunArguments& options) {
     return give_up(exit_bad_usage, opened.error());
   std::optional<Logging> logging;
   for (TakenSeats taken; plan; plan = plan_job(options)) {
+    HeldSeats held;
+    const Result<bool> is_held = held.hold(plan->spec);
+    if (!is_held) return give_up(protocol::exit_stopped_by_ferry, is_held.error());
+    if (!*is_held) {
+      say("a node has changed hands during the launch, which therefore begins again");
+      continue;
+    }
     const protocol::JobSpec seats{.nodes = plan->spec.nodes, .agents = plan->spec.agents};
-    const Result<int> exit_status = try_launch(options, std::move(*plan), *log_options, logging);
+    const Result<int> exit_status =
+        try_launch(options, std::move(*plan), *log_options, held, logging);
     if (exit_status) return *exit_status;
     const std::optional<std::string> node = taken.find_new(seats);
     if (!node) return give_up(protocol::exit_stopped_by_ferry, exit_status.error());

@@ -35,6 +35,7 @@ struct GiveBack {  // on_give_back_ended()
 };
 struct Retire {  // drains a borrowed machine that nobody needs, which is then given back
   NodeId node = 0;
+  bool is_unfit = false;  // it cannot take its role's ranks
 };
 struct Tell {
   std::string line;
@@ -70,13 +71,15 @@ class Borrower {
   struct Idle {
     Generation machine = 0;
     bool is_open = false;
-    Instant due;  // never while a GiveBack is under way
+    Instant due;       // never while a GiveBack is under way
+    Duration delay{};  // after the last that has failed
   };
 
   using Views = std::span<const NodeView>;
   using Roles = std::map<std::string, std::vector<NodeId>>;  // with their vacant places
 
   std::optional<NodeId> find_need(std::span<const NodeId> nodes, Views views, bool crowded) const;
+  bool has_taken_others_machine(NodeId first, Views views) const;
   void follow_wish(const std::string& role, std::optional<NodeId> need, Instant now);
   std::optional<NodeId> choose_place(const std::string& role) const;
   void review(NodeId node, std::span<const NodeId> role, Views views, bool crowded, Instant now);
