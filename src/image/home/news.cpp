@@ -14,8 +14,8 @@ void add_news(const FindPrefixes& of_other_jobs, const std::string& first_node,
   if (written.empty() && restored.empty()) return;
   for (const std::string& prefix : of_other_jobs()) {
     const std::string path = history_path(prefix, first_node, root);
-    History news{.written = written, .restored = restored};
     History earlier = load_history(path);
+    History news{.written = written, .restored = restored, .ledger = earlier.ledger};
     for (const auto& [name, state] : written) {
       const FileState* replaced = find(before, name);
       const FileState* last = find(earlier.written, name);
@@ -59,6 +59,46 @@ std::optional<Versions> heed_news(const std::string& prefix, const std::string& 
       continue;
     const auto here = local::read_state(local::joined(root, path)).value_or(std::nullopt);
     if (!here || !have_equal_contents(*here, later)) continue;
+    if (!rest) rest = versions;
+    rest->before.erase(path);
+    rest->after.erase(path);
+  }
+  return rest;
+}
+
+void note_given_up(const FindPrefixes& of_other_jobs, const std::string& root,
+                   const Versions& versions, const Versions& base) {
+  std::vector<local::Ledger::Line> lines;
+  for (const FileStates* earlier : {&versions.before, &base.before}) {
+    for (const auto& [path, before] : *earlier) {
+      const FileState* after = find(versions.after, path);
+      if (after == nullptr || !have_equal_contents(before, *after))
+        lines.push_back({version_of(path, before), local::Ledger::removed_for_good});
+    }
+  }
+  if (lines.empty()) return;
+  for (const std::string& prefix : of_other_jobs()) {
+    const std::string path = history_path(prefix, "", root);
+    History news = load_history(path);
+    news.ledger.merge(local::Ledger(lines));
+    save_history(path, news, Needed::at_once);
+  }
+}
+
+std::optional<Versions> heed_given_up(const std::string& prefix, const std::string& root,
+                                      const Versions& versions, std::set<std::string>& removed) {
+  const local::Ledger given_up = load_history(history_path(prefix, "", root)).ledger;
+  if (given_up.lines().empty()) return std::nullopt;
+  const Result<RealFiles> real = RealFiles::open(root);
+  std::optional<Versions> rest;
+  for (const auto& [path, before] : versions.before) {
+    const FileState* after = find(versions.after, path);
+    if (!real || after == nullptr || !is_unchanged(before, *after) ||
+        !given_up.is_removed(version_of(path, before)))
+      continue;
+    const std::optional<FileState> here = real->stat(path).value_or(std::nullopt);
+    if (!here) removed.insert(path);
+    if (!here || is_directory(after)) continue;
     if (!rest) rest = versions;
     rest->before.erase(path);
     rest->after.erase(path);

@@ -19,6 +19,16 @@ FileStates restored_by_others(const std::string& prefix, const std::string& root
 std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,
                                   const Versions& versions);
 
+// Tells the other jobs which versions this group has replaced, renamed or removed. `base` has its
+// early copies in place of the files that left.
+void note_given_up(const FindPrefixes& of_other_jobs, const std::string& root,
+                   const Versions& versions, const Versions& base);
+
+// This group has no say about such a version if it has only carried it. The result lacks those
+// whose names the node has, and is nothing if there are none. `removed` gets the others.
+std::optional<Versions> heed_given_up(const std::string& prefix, const std::string& root,
+                                      const Versions& versions, std::set<std::string>& removed);
+
 // Those of restored_by_others() that are still there, and that this group has given up. Its kept
 // copy may replace them.
 FileStates outdated_duplicates(const std::string& prefix, const std::string& root,

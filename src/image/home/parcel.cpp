@@ -221,7 +221,7 @@ void describe_early_copies(const EarlyBase& early, const Versions& versions,
   for (const std::string& path : early.paths) {
     if (!versions.before.contains(path)) circumstances.added_early_paths.insert(path);
   }
-  circumstances.used_up_paths = early.used_up;
+  circumstances.used_up_paths.insert(early.used_up.begin(), early.used_up.end());
   // A working directory that has gone was more likely wiped.
   std::set<std::string> directories = early.used_up_directories;
   std::erase_if(directories, [&](const std::string& directory) {
@@ -346,7 +346,12 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   if (shares_news && versions.has_changes)
     circumstances.restored_by_others = restored_by_others(address.news_prefix, record.root);
   const local::MarkId mark = local::seal_id(address.job, record.home_node);
-  if (circumstances.site == Site::regained && !versions.is_file) {
+  if (shares_news && !versions.is_file) {
+    if (auto own = heed_given_up(address.news_prefix, record.root, rest ? *rest : versions,
+                                 circumstances.used_up_paths))
+      rest = std::move(own);
+  }
+  if (is_first_node && !versions.is_file) {
     if (auto own = heed_others_early_copies(record.root, mark, rest ? *rest : versions))
       rest = std::move(own);
   }
@@ -364,6 +369,8 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   const auto of_other_jobs = [&] { return address.find_others_news_prefixes(record.home_node); };
   if (shares_carried) note_carried_root(of_other_jobs, record, carried, versions.before);
   if (shares_news) leave_news(of_other_jobs, record.root, versions, plan.history);
+  if (shares_news && !versions.is_file)
+    note_given_up(of_other_jobs, record.root, versions, rest ? *rest : versions);
   if (shares_settled)
     note_settled(address.find_others_settled_prefixes, record, plan.history.named);
   history = std::move(plan.history);
