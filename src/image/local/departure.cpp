@@ -779,8 +779,8 @@ struct Departure::State {
   }
 
   // A file that a rank writes is left to that rank's capture, or to a pass after its close.
-  void sync_closed_originals(std::span<const int> pids) {
-    const Writers writers = sources->all.empty() ? Writers() : Writers(pids);
+  // `writers` of a freeze know no descriptors, since to list those of a large node takes long.
+  void sync_closed_originals(const Writers& writers, bool is_in_freeze) {
     std::vector<OriginalsSync> syncs;
     for (Source& source : sources->all) {
       if (!keeps_originals(source) || is_in_memory(source.top.get())) continue;
@@ -791,7 +791,7 @@ struct Departure::State {
         closed.push_back(file.first);
         return true;
       });
-      syncs.push_back(sync_originals(source.top.get(), std::move(closed)));
+      syncs.push_back(sync_originals(source.top.get(), std::move(closed), is_in_freeze));
     }
     patience.renew();
     for (const OriginalsSync& sync : syncs) patience.wait_for(sync, cut.get_token());
@@ -886,7 +886,7 @@ struct Departure::State {
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
-    sync_closed_originals(pids);
+    sync_closed_originals(writers, is_last);
     if (is_last || trees.empty()) return {};
     // The destination's mount may have been silent at first, or lie behind a symbolic link.
     const std::vector<std::string> served =
@@ -1034,7 +1034,7 @@ Result<> Departure::capture_for_first_wave(Stream& stream, std::span<const int> 
   return capture(stream, pids);
 }
 
-Result<> Departure::send_again(Stream& stream, const WaveFiles& files, std::span<const int> pids) {
+Result<> Departure::send_again(Stream& stream, const WaveFiles& files) {
   State& state = *state_;
   const auto arrived = FERRY_TRY(receive_message<std::uint32_t>(stream));
   for (Source& source : state.sources->all) {
@@ -1046,7 +1046,7 @@ Result<> Departure::send_again(Stream& stream, const WaveFiles& files, std::span
   }
   state.later_waves = arrived + 1;
   for (Source& source : state.sources->all) FERRY_TRY(state.send_root_again(stream, source, files));
-  state.sync_closed_originals(pids);
+  state.sync_closed_originals(Writers(), true);
   return {};
 }
 

@@ -73,7 +73,7 @@ class Departure {
   // calls send_again() with its frozen ranks' files, which meets Arrival::receive_again(). That
   // may be repeated after a failure.
   Result<> capture_for_first_wave(Stream& stream, std::span<const int> pids);
-  Result<> send_again(Stream& stream, const WaveFiles& files, std::span<const int> pids);
+  Result<> send_again(Stream& stream, const WaveFiles& files);
 
   // After capture(), from any thread. The passes leave the files that a rank writes to that rank.
   bool keeps_original_of(const std::string& path) const;  // which must then be synced

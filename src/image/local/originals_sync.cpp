@@ -26,9 +26,10 @@ Result<> sync_each(std::size_t count, const std::function<Fd(std::size_t)>& open
   return outcome;
 }
 
-Result<> sync_below(int top, const std::vector<std::string>& paths) {
+Result<> sync_below(int top, const std::vector<std::string>& paths, bool may_be_open) {
   const auto open = [&](std::size_t index) {
-    return open_below(top, paths[index], O_RDONLY | O_NONBLOCK);
+    Fd file = open_below(top, paths[index], O_RDONLY | O_NONBLOCK);
+    return may_be_open && is_open(file.get(), OpenFor::writing) ? Fd() : std::move(file);
   };
   if (paths.size() <= separate_syncs_max) return sync_each(paths.size(), open);
   for (std::size_t index = 0; index < paths.size(); ++index) {
@@ -58,10 +59,10 @@ Fd duplicate_for_sync(int file) {
 
 }  // namespace
 
-OriginalsSync sync_originals(int top, std::vector<std::string> paths_below) {
+OriginalsSync sync_originals(int top, std::vector<std::string> paths_below, bool may_be_open) {
   if (paths_below.empty()) return {};
-  return start_in_background([own = duplicate_for_sync(top), paths = std::move(paths_below)] {
-    return sync_below(own.get(), paths);
+  return start_in_background([own = duplicate_for_sync(top), paths = std::move(paths_below), may_be_open] {
+    return sync_below(own.get(), paths, may_be_open);
   });
 }
 

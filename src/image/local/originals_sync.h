@@ -19,7 +19,7 @@ namespace ferry::image::local {
 
 using OriginalsSync = std::future<void>;  // is not valid if there is nothing to sync
 
-OriginalsSync sync_originals(int top, std::vector<std::string> paths_below);
+OriginalsSync sync_originals(int top, std::vector<std::string> paths_below, bool may_be_open);
 OriginalsSync sync_originals(std::vector<Fd> files);
 
 // The time that a group's moves may wait for those syncs. Any thread may call it.

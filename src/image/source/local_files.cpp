@@ -103,10 +103,8 @@ Result<> LocalFiles::capture_first_wave(Stream& stream) {
 Result<> LocalFiles::capture_later_wave(Stream& stream, std::span<const std::uint32_t> ranks) {
   LocalWave wave;
   local::WaveFiles files;
-  std::vector<int> keepers;
   for (std::size_t index = 0; index < group_.size(); ++index) {
     const auto& [rank, keeper] = group_[index];
-    keepers.push_back(keeper);
     const bool is_in_wave = std::ranges::count(ranks, rank) > 0;
     const std::vector<FileId>& at_first = written_[index].written;
     (is_in_wave ? files.written : files.of_other_ranks).insert(at_first.begin(), at_first.end());
@@ -118,7 +116,7 @@ Result<> LocalFiles::capture_later_wave(Stream& stream, std::span<const std::uin
   }
   std::erase_if(files.read, [&](FileId file) { return files.of_other_ranks.contains(file); });
   FERRY_TRY(send_section(stream, local_files_part_name, LocalStage(wave)));
-  return departure_.send_again(stream, files, keepers);
+  return departure_.send_again(stream, files);
 }
 
 Result<bool> LocalFiles::try_out(Stream& stream, ByteView disks) const {
