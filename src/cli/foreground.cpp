@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
+#include "cli/launch/released_hosts.h"
 #include "net/worker.h"
 
 namespace ferry::cli {
@@ -57,6 +58,7 @@ int Foreground::follow() {
   if (!job_exit_->reason.empty()) say("{}", job_exit_->reason);
   if (detach_outcome_ == Console::DetachOutcome::job_over) {
     drained_.record_files_away(console_.spec(), console_.reported_stores());
+    note_released_hosts(console_.spec());
     job_exit_->exit_status = homecoming_.finish(job_exit_->exit_status);
     drained_.record_empty_nodes(console_.spec(), homecoming_.stores().all());
     server_caches_.refresh(console_.spec());

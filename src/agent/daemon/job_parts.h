@@ -29,6 +29,7 @@ struct Job::Parts {
   Parts(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
         Incarnation incarnation, home::Service& service, net::Task over);
   void log_trouble(NodeId node, const Error& error);
+  home::EarlyHost early_host();
   Tree::Handlers tree_handlers();
   void hear_of_hold(const protocol::ledger::Entry& entry);
   void use_machine(const protocol::ledger::Replacement& replacement);
@@ -88,7 +89,7 @@ struct Job::Parts {
   bool others_stay = false;  // as the root said since: some agent is not quitting
   std::map<NodeId, Instant> next_trouble_line;
   Instant next_fallback_note;
-  std::uint64_t watch = 0;  // the last whose claim was granted
+  protocol::ClaimWatch watch;  // the last that was granted
   Instant watch_claimed_until;
   net::Mesh mesh;
   Context context;

@@ -36,6 +36,11 @@ constexpr Duration home_store_wait = 720h;
 constexpr Duration early_interval = 1s;
 // How long such a file must then stay as it is to count as finished.
 constexpr Duration early_quiet = 500ms;
+// How long other files wait for one that does not rest, and how long a file must keep growing to
+// count as a log.
+constexpr Duration early_patience = 5s;
+// The interval between looks, during a round, at whether a move needs the link.
+constexpr Duration early_yield = 50ms;
 // How long a file waits that its first node has not taken. That node may be off for days.
 constexpr Duration early_retry = 5s;
 

@@ -7,6 +7,11 @@
 
 namespace ferry::cli {
 
+// The commands of one script share an allocation, a session or a parent.
+std::string own_script();
+bool is_own_script(std::string_view script);
+std::string own_directory_digest();
+
 // Follows a job's events, for the record that its end leaves.
 class DrainedNodes {
  public:
@@ -27,6 +32,10 @@ class DrainedNodes {
 // After files have got their names on other nodes.
 void note_heirs_of_drained(const protocol::AgentOptions& agents,
                            const protocol::home::Verdict& verdict);
+
+// After `ferry recover --gone`.
+void note_gone_hosts(const protocol::AgentOptions& agents, JobId job,
+                     const std::vector<std::string>& nodes);
 
 // Under Slurm, such nodes count as gone for the rest of the allocation.
 void avoid_drained_nodes_of_allocation();

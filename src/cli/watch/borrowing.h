@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cli/reach.h"
+#include "cli/watch/give_up.h"
 #include "cli/watch/lender.h"
 
 namespace ferry::cli {
@@ -14,9 +15,15 @@ class Borrowing {
             std::unique_ptr<Lender> lender, net::Task on_change);
 
   void on_view(std::span<const protocol::NodeView> views);
-  void finish() { lender_->finish(); }
+  void finish();
 
  private:
+  struct Offer {
+    Lender::Loan loan;
+    std::optional<std::pair<NodeId, Generation>> place;  // as it was before the join
+  };
+
+  void release_unless_joined(const std::string& role, const Offer& offer);
   void perform_soon();
   void perform(const protocol::borrow::Ask& ask);
   void perform(const protocol::borrow::Withdraw& withdraw) { lender_->withdraw(withdraw.role); }
@@ -24,7 +31,8 @@ class Borrowing {
   void perform(const protocol::borrow::GiveBack& give_back);
   void perform(const protocol::borrow::Retire& retire);
   void perform(const protocol::borrow::Tell& tell);
-  void vacate(NodeId node);
+  void give_up(NodeId node);
+  Result<> vacate(NodeId node, bool releases);
   void end_give_back(NodeId node);
 
   net::Loop& loop_;
@@ -33,9 +41,11 @@ class Borrowing {
   std::unique_ptr<Lender> lender_;
   net::Task on_change_;
   protocol::borrow::Borrower borrower_;
-  std::map<std::string, Lender::Loan> offers_;  // the last for each role
+  std::map<std::string, Offer> offers_;  // by role, until the join has ended
   std::set<NodeId> in_touch_;
   std::map<NodeId, net::Pending> dismissals_;
+  std::map<NodeId, std::string> why_kept_;  // as last said
+  GiveUp give_up_{loop_, spec_};
   Programs programs_;
   net::Timer soon_;
 };

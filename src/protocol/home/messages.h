@@ -24,6 +24,7 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/disk_copy.h"
 #include "protocol/home/store_entry.h"
 #include "protocol/job_spec.h"
 
@@ -168,7 +169,20 @@ struct FirstNode {
 struct Hello {
   Permit permit{};   // for an agent that has not served the caller's job, nor was started for it
   std::string node;  // the name of the node that is called
-  bool is_early = false;  // as in Bring; the callee may leave at any time
+  bool is_early = false;  // see Bring::early_root; the callee may leave at any time
+};
+
+// For the files that a copy lacks, before a node is given up. Gathered::old_files names some.
+struct Look {
+  struct Node {
+    std::string name;
+    DiskCopy copy;
+  };
+  std::vector<Node> copies;
+  Bytes callers_disks;  // an image::local::Disks
+  DeclaredDirectories declared;
+  std::string working_directory;
+  std::string log_directory;
 };
 
 // Answered by Gathered or Refused. The holder works only on the stores whose first node is listed,
@@ -194,6 +208,7 @@ struct Gather {
   std::vector<OldFile> old_files;  // that the node is asked for
   std::string outdated_root;       // if it is to set those aside, with the job's early copies there
   HealthCheck health_check;
+  Look look;
 
   bool covers(JobId other) const {
     return job ? other == *job : std::ranges::count(running_jobs, other) == 0;
@@ -242,7 +257,7 @@ struct Bring {
   std::vector<RankEpoch> ranks;  // of the copy, if this is all of it and the holder would keep none
   ReceiptOrder receipts;
   HealthCheck health_check;  // the Gather's
-  bool is_early = false;     // the job runs, and these are early copies; Summary::paths answers
+  std::string early_root;    // if the job runs, and these are early copies of files in that root
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream

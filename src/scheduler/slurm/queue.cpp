@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/hostlist.h"
 #include "base/shell_quoting.h"
@@ -109,21 +110,23 @@ bool includes_job(std::span<const Suspended> allocations, const protocol::JobSpe
 }
 
 Question<std::string> submit(const Request& request) {
-  std::vector<std::string> arguments = {"sbatch",
-                                        "--parsable",
-                                        "--job-name=" + request.name,
-                                        request.machine
-                                            ? "--nodelist=" + *request.machine
-                                            : "--exclude=" + compress_hostlist(request.excluded),
-                                        "--nodes=1",
-                                        "--ntasks=1",
-                                        "--no-requeue",
-                                        "--export=ALL",
-                                        "--output=/dev/null"};
+  std::vector<std::string> arguments = {
+      "sbatch",       "--parsable",   "--job-name=" + request.name, "--nodes=1", "--ntasks=1",
+      "--no-requeue", "--export=ALL", "--output=/dev/null"};
+  if (request.machine) {
+    arguments.push_back("--nodelist=" + *request.machine);
+  } else if (!request.excluded.empty()) {
+    arguments.push_back("--exclude=" + compress_hostlist(request.excluded));
+  }
   if (request.cpus > 0) arguments.push_back(fmt::format("--cpus-per-task={}", request.cpus));
   if (request.ends_at != never) {
     const auto left = std::chrono::ceil<std::chrono::minutes>(request.ends_at - Clock::now());
     arguments.push_back(fmt::format("--time={}", left.count()));
+    // Rounded up, the time may reach into a reservation that the first allocation keeps clear of.
+    const auto least = request.may_be_short ? left.count() / 2 : left.count() - 1;
+    if (least > 0 && slurm::value_of_option(request.options, "--time").empty() &&
+        slurm::value_of_option(request.options, "-t").empty())
+      arguments.push_back(fmt::format("--time-min={}", least));
   }
   // The first allocation may yet be extended, or the partition may set a limit of its own.
   if (request.warns) {
@@ -135,7 +138,7 @@ Question<std::string> submit(const Request& request) {
   std::ranges::copy(request.options, std::back_inserter(arguments));
   arguments.emplace_back("--wrap=exec");
   for (const std::string& word : request.command) arguments.back() += " " + quoted_for_shell(word);
-  return output_of(std::move(arguments));
+  return slurm::command(arguments);
 }
 
 // Slurm refuses until its accounting has recorded the last change. Without slurmdbd, version 22.05
@@ -154,6 +157,18 @@ Question<> shrink(const std::string& allocation, const std::set<std::string>& ke
   return follow_up(
       read_as<void>(queue_with(allocation), check),
       [order](const Result<>& may_shrink) { return may_shrink ? order : Question<>(); });
+}
+
+bool awaits_next_attempt(int failures) {
+  constexpr int attempts = 5;
+  if (failures >= attempts) return false;
+  const Instant limit = Clock::now() + timeouts::slurm_absence;
+  for (Duration delay = failures * timeouts::slurm_retry_min; Clock::now() < limit;
+       delay = std::min(2 * delay, timeouts::slurm_query)) {
+    std::this_thread::sleep_for(delay);
+    if (ask(own_jobs({"--format=%A"}))) return true;
+  }
+  return false;
 }
 
 Result<> cancel_by_name(const std::set<std::string>& names, bool running_ones_too) {
