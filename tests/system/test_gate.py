@@ -17,8 +17,8 @@ FILE_CLOCK_TICK = 0.02
 
 
 class Mates:
-    def __init__(self, ferry, *before_program, program="mates.py"):
-        self.ferry, self.hosts = ferry, ferry.own(OwnDisks(ferry, 3, slots=RANKS))
+    def __init__(self, ferry, *before_program, program="mates.py", hosts=None):
+        self.ferry, self.hosts = ferry, hosts or ferry.own(OwnDisks(ferry, 3, slots=RANKS))
         script = ferry.root / program
         script.write_text((SOURCE / "tests/programs/moves" / program).read_text())
         self.job = self.hosts.start("-n", RANKS, "--spares", 2, "--no-spread", "--bind-to", "none", *before_program,

@@ -61,9 +61,8 @@ Fd duplicate_for_sync(int file) {
 
 OriginalsSync sync_originals(int top, std::vector<std::string> paths_below, bool may_be_open) {
   if (paths_below.empty()) return {};
-  return start_in_background([own = duplicate_for_sync(top), paths = std::move(paths_below), may_be_open] {
-    return sync_below(own.get(), paths, may_be_open);
-  });
+  return start_in_background([own = duplicate_for_sync(top), paths = std::move(paths_below),
+                              may_be_open] { return sync_below(own.get(), paths, may_be_open); });
 }
 
 OriginalsSync sync_originals(std::vector<Fd> files) {
