@@ -94,7 +94,8 @@ def test_the_drains_that_ferry_starts_use_the_method_of_the_launch(ferry, sectio
                       "--health-command", "test ! -e notice-$FERRY_NODE", ENDS, "never").wait_running()
     configure(ferry, "")
     (ferry.directory / "notice-local0").touch()
-    moves = job.wait_for(lambda: (found := job.ferry("history", "--json").ok().json()["moves"])[1:] and found, "the moves")
+    moves = job.wait_for(lambda: (found := job.ferry("history", "--json").ok().json()["moves"])[1:] and found,
+                         "the moves")
     assert [move["method"] for move in moves] == ["waves"] * 2
     job.ferry("stop").ok()
 
