@@ -301,7 +301,8 @@ Result<> Tracee::leave_vdso(int thread, Range vdso, Instant began,
     const Result<> waited = wait_a_little(thread, began, true);
     if (const auto& gate = CallGate::of_this_thread()) {
       gate->hand_over(thread);
-    } else {
+    } else if (state_of(thread) != 't') {
+      // One that has stopped by itself would keep the request, and obey it before it runs again.
       std::ignore = trace(PTRACE_INTERRUPT, thread);
     }
     FERRY_TRY(await_stops({thread}, began));

@@ -164,6 +164,25 @@ TEST(Transfer, PausedProcessStaysPausedAfterAnAbort) {
   EXPECT_EQ(finish(hosted), "True\n");
 }
 
+// Some of the pauses find its thread in the kernel's code for the clock, which it must first leave.
+TEST(Transfer, ProcessThatWasPausedWhileReadingTheClockIsFrozen) {
+  Hosted hosted = python(R"(
+import collections, time
+ready()
+collections.deque(iter(time.monotonic, None), 0))");
+  const int pid = hosted.process->pid();
+  Checkpointer checkpointer(*hosted.process);
+  for (int pause = 0; pause < 40; ++pause) {
+    kill(pid, SIGSTOP);
+    await_in_status(pid, "(stopped)");
+    must(checkpointer.freeze());
+    checkpointer.thaw();
+    await_in_status(pid, "(stopped)");
+    kill(pid, SIGCONT);
+    await_in_status(pid, "(running)");
+  }
+}
+
 TEST(Transfer, MovedProcessHasTheCapabilitiesThatItHad) {
   Hosted hosted = python(R"(
 def capabilities(): return [line for line in open('/proc/self/status') if line.startswith('CapPrm')]
