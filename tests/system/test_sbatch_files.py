@@ -37,6 +37,26 @@ def test_short_steps_that_overlap_let_the_files_go(ferry):
     assert user.read("fetched") == MOVED
 
 
+@pytest.mark.parametrize("last", ["n3", "n1"])
+def test_a_step_that_ends_between_two_drains_of_the_model_keeps_its_work(ferry, last):
+    site = ferry.own(SharedSite(ferry, 4))
+    on_n1 = "srun --overlap -N1 -n1 -wn1 sh -c 'cd $SCRATCH; {}'".format
+    wait = "touch $HOME/begun; until [ -e $HOME/go ]; do sleep 0.2; done"
+    user, job = submit(site, f"""set -e; {SPLIT}; {on_n1("echo first | tee raw >total")}
+        {on_n1(wait + "; echo second >total; rm raw")} & side=$!
+        {MODEL} & wait $side; touch side-ended; wait $!; {on_n1("echo $(grep -H . *)")} >fetched""")
+    wait_until(lambda: "3 line" in user.read("out") and (user.home / "begun").exists(), "both steps")
+    site.set_state("n1,n3", "DRAIN")
+    wait_until(lambda: site.state_of("n1") == "drained", "n1 to be free")
+    (user.home / "go").touch()
+    wait_until((user.home / "side-ended").exists, "the second step's end")
+    site.set_state(last, "RESUME")
+    site.set_state("n2", "DRAIN")
+    wait_until(lambda: site.state_of("n2") == "drained", "n2 to be free")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "total:second\n"
+
+
 def arm(ferry, point):
     """The hold points, and what a command of the script begins with in order to reach them."""
     holds = HoldPoints(ferry)

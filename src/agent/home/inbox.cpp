@@ -73,8 +73,9 @@ StoreEntries stores_for_others(std::optional<JobId> job, const std::string& self
 
 Inbox::Address with_surroundings(Inbox::Address address, const std::string& self) {
   constexpr const char* subject = ".news";
-  address.news_prefix = record_path(address.job, address.first_node, subject);
-  address.find_others_news_prefixes = [own = address.job,
+  const std::string writer = address.tenure.serves_script ? "borrowed" : address.first_node;
+  address.news_prefix = record_path(address.job, writer, subject);
+  address.find_others_news_prefixes = [own = address.job, writer,
                                        here = address.first_node](const std::string& node) {
     std::vector<std::string> prefixes;
     std::set<JobId> away = image::local::in_time([node] {
@@ -84,7 +85,7 @@ Inbox::Address with_surroundings(Inbox::Address address, const std::string& self
       if (store.first_node == node) away.insert(store.job);
     }
     for (const JobId job : away) {
-      if (job != own) prefixes.push_back(record_path(job, here, subject));
+      if (job != own) prefixes.push_back(record_path(job, writer, subject));
     }
     return prefixes;
   };

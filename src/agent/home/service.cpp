@@ -84,6 +84,7 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
                     spec.nodes[self].allocation.empty() &&
                     scheduler::own_allocation() != spec.agents.allocation;
   job.was_lent = spec.rejoin_config.borrows && spec.nodes[self].generation() > 0;
+  job.serves_script = job.was_lent && !spec.nodes[self].allocation.empty();
   job.directories = directories_of(spec);
   // A loss of power may have brought back what an aborted move had removed. The search clears that.
   if (!from_launch && spec.agents.launcher != protocol::Launcher::stand_in) {
@@ -224,7 +225,8 @@ image::home::Tenure Service::tenure_of(JobId job) const {
   if (!jobs_.at(job).from_launch) {
     return {.site = Site::regained,
             .work_directories = jobs_.at(job).directories,
-            .was_lent = jobs_.at(job).was_lent};
+            .was_lent = jobs_.at(job).was_lent,
+            .serves_script = jobs_.at(job).serves_script};
   }
   return {Site::kept, jobs_.at(job).ranks_left, jobs_.at(job).directories};
 }

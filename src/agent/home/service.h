@@ -60,6 +60,7 @@ class Service {
     std::vector<NodeId> first_nodes;  // by rank
     bool from_launch = false;
     bool was_lent = false;        // see Tenure
+    bool serves_script = false;   // likewise
     bool is_borrowed = false;     // in a second allocation, which ends with the job
     bool awaits_command = false;  // which may send the files that it has refused for that reason
     bool is_at_risk = false;

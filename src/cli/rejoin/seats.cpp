@@ -121,7 +121,10 @@ std::string describe_launch(const protocol::JobSpec& spec, const RoleRecord& rec
   add("--accept=", spec.accepted);
   for (const NodeId id : std::set(spec.first_nodes.begin(), spec.first_nodes.end())) {
     const protocol::NodeSpec& node = spec.nodes[id];
-    lines += protocol::borrow::Role(role_of(node), record, {}).on_launch(holder_on(spec, node));
+    const protocol::borrow::Role role(role_of(node), record, {});
+    if (node.allocation.empty() && role.files().state == protocol::borrow::RoleFiles::State::lost)
+      lines += RoleRecord::anew(role_of(node));
+    lines += role.on_launch(holder_on(spec, node));
   }
   return lines;
 }

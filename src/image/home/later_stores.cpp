@@ -83,13 +83,13 @@ void add_directories_above(const Versions& all, Versions& rest) {
 }  // namespace
 
 // A History has the room for it: the files are `restored`, and the successor's own root `written`.
-std::optional<CarriedRoot> read_carried_root(const std::string& prefix,
-                                             const local::Record& record) {
+std::optional<CarriedRoot> read_carried_root(const std::string& prefix, const local::Record& record,
+                                             bool follows_role) {
   History saved = load_history(history_path(prefix, record.home_node, record.root));
   const FileState* top = find(saved.written, ".");
   if (top == nullptr) return std::nullopt;
   const std::optional<FileState> here = look(RealFiles::open(record.root), ".");
-  if (!here || identity_of(*here) != identity_of(*top)) return std::nullopt;
+  if (!here || (!follows_role && identity_of(*here) != identity_of(*top))) return std::nullopt;
   return CarriedRoot{std::move(saved.restored), std::move(saved.changed)};
 }
 

@@ -14,9 +14,9 @@ struct CarriedRoot {
 };
 
 // Nothing if no other job has delivered the root here, or the disk has lost those files since.
-// `prefix` is as in news.h.
-std::optional<CarriedRoot> read_carried_root(const std::string& prefix,
-                                             const local::Record& record);
+// `prefix` is as in news.h. With `follows_role`, the files may have been carried on to this disk.
+std::optional<CarriedRoot> read_carried_root(const std::string& prefix, const local::Record& record,
+                                             bool follows_role);
 void note_carried_root(const FindPrefixes& of_other_jobs, const local::Record& record,
                        const std::optional<CarriedRoot>& earlier, const FileStates& origin);
 

@@ -357,7 +357,8 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   describe_early_copies(early, versions, circumstances);
   const bool shares_carried = is_successor && !address.news_prefix.empty() && !versions.is_file;
   const auto carried =
-      shares_carried ? read_carried_root(address.news_prefix, record) : std::nullopt;
+      shares_carried ? read_carried_root(address.news_prefix, record, address.tenure.serves_script)
+                     : std::nullopt;
   if (carried) rest = without_delivered(*carried, record, versions, circumstances);
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
   plan.history.named.merge(early.named);

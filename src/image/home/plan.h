@@ -46,6 +46,8 @@ struct Tenure {
   Duration allocation_began{};               // for an heir under Slurm; a Unix time, or else zero
   std::map<std::string, local::Seal> seals;  // by root
   bool was_lent = false;  // to the job, so none of its own files was staged for that
+  // Likewise, and the script's record sees to it that it has what earlier machines were brought.
+  bool serves_script = false;
 };
 
 // What copies of one root have done to a node. Parted ranks have a copy each.

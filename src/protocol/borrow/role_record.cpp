@@ -47,6 +47,8 @@ void RoleRecord::apply_to_role(std::span<const std::string_view> words) {
   RoleFiles& files = roles_[role];
   if (kind == "changed") {
     files.has_changed = true;
+  } else if (kind == "anew") {
+    files = {};
   } else if (kind == "lost") {
     files.state = State::lost;
     files.why_lost = fmt::to_string(fmt::join(words.subspan(2), " "));
@@ -111,6 +113,10 @@ std::string RoleRecord::unfit(const std::string& machine) {
 
 std::string RoleRecord::named(const std::string& role, const Holder& holder) {
   return fmt::format("named {} {} {};\n", role, holder.allocation, holder.machine);
+}
+
+std::string RoleRecord::anew(const std::string& role) {
+  return fmt::format("anew {};\n", role);
 }
 
 std::string RoleRecord::changed(const std::string& role) {

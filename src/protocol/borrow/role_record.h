@@ -12,6 +12,7 @@
 //   left ROLE MACHINE JOB...       it is given up, and any files are only in those runs' stores
 //   next ROLE ALLOCATION MACHINE   the stores are to be delivered there
 //   lost ROLE REASON
+//   anew ROLE                      the first allocation has it again, as after a requeue
 #pragma once
 
 #include <map>
@@ -62,6 +63,7 @@ class RoleRecord {
   static std::string option(const std::string& word);
   static std::string unfit(const std::string& machine);
   static std::string named(const std::string& role, const Holder& holder);
+  static std::string anew(const std::string& role);
   static std::string changed(const std::string& role);
   static std::string left(const std::string& role, const std::string& machine,
                           const std::set<JobId>& runs);

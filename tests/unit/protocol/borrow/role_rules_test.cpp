@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 
 namespace ferry::protocol::borrow {
@@ -71,6 +72,12 @@ TEST_F(RoleRules, FilesOnTwoMachinesAreLostUntilTheScriptStartsAgain) {
   EXPECT_EQ(role().judge_start(true, Stores::none), Start::never);
   add(RoleRecord::start());
   EXPECT_EQ(role().judge_start(false, Stores::none), Start::on_any_machine);
+}
+
+TEST_F(RoleRules, ARoleThatTheFirstAllocationHasAgainIsNotLost) {
+  add(role().on_taken({}));
+  add(RoleRecord::anew("r") + role().on_launch(n1));
+  EXPECT_EQ(role().judge_start(true, Stores::none), Start::on_holder);
 }
 
 TEST_F(RoleRules, ALineThatWasCutOffDoesNotCount) {
