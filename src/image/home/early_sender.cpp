@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/timeouts/home.h"
-#include "image/home/early_removals.h"
 #include "image/home/free_room.h"
 #include "image/home/planning.h"
 #include "image/local/guarded.h"
@@ -18,12 +17,10 @@ namespace {
 // So the looks at a store of many files take a small part of a core, and so do the searches for
 // writers among many ranks.
 constexpr int pause_per_cpu_time = 100;
-// Above this, a search for writers costs less than to read what it may clear of doubt.
-constexpr std::uint64_t doubtful_bytes_max = 16 * mebibyte;
 // The other files of an offer are opened by their names.
 constexpr std::size_t held_files_max = 128;
 // A file is sent again no sooner than this rate or this share of the time allows, so that a long
-// history takes little of the network.
+// history takes little of the network. The same share holds for the readings of doubtful files.
 constexpr double early_bytes_per_second = 16 * mebibyte;
 constexpr int pause_per_transfer_time = 20;
 
@@ -55,11 +52,13 @@ Duration time_of_last_step(const local::Status& status, const local::Record& rec
 
 Result<EarlySender::Look> EarlySender::look(std::span<const int> ranks) {
   const Duration began = cpu_time_of_this_thread();
-  search_cpu_time_ = {};
+  search_cpu_time_ = reading_cpu_time_ = {};
   const bool has_news = FERRY_TRY(find_news(ranks));
   if (!has_news) walk_.found.clear();
+  const Duration walk_time =
+      cpu_time_of_this_thread() - began - search_cpu_time_ - reading_cpu_time_;
   return Look{has_news,
-              (cpu_time_of_this_thread() - began - search_cpu_time_) * pause_per_cpu_time};
+              walk_time * pause_per_cpu_time + reading_cpu_time_ * pause_per_transfer_time};
 }
 
 Result<bool> EarlySender::find_news(std::span<const int> ranks) {
@@ -111,16 +110,19 @@ Result<bool> EarlySender::find_news(std::span<const int> ranks) {
 }
 
 // What a search has cleared stays so, since a later writer sets the file's times. On a tmpfs a
-// mapping may not.
+// mapping may not. A write to a log that was open needs no search, and any other change does.
 void EarlySender::find_writers_if_due(std::span<const int> ranks) {
-  std::uint64_t later_bytes = 0;
-  for (const local::Status& status : walk_.found | std::views::values)
-    later_bytes += S_ISREG(status.mode) && !writers_.is_from_earlier_tick(status) ? status.size : 0;
-  if (Clock::now() < next_search_ && later_bytes <= doubtful_bytes_max) return;
+  const auto needs_search = [this](const local::Status& status) {
+    return S_ISREG(status.mode) && !writers_.is_from_earlier_tick(status) &&
+           (!writers_.is_open(status) || writers_.is_locked(status));
+  };
+  const bool is_due = Clock::now() >= next_search_;
+  if (!is_due && std::ranges::none_of(walk_.found | std::views::values, needs_search)) return;
   const Duration began = cpu_time_of_this_thread();
   writers_ = local::Writers(ranks);
-  search_cpu_time_ = cpu_time_of_this_thread() - began;
-  next_search_ = Clock::now() + search_cpu_time_ * pause_per_cpu_time;
+  const Duration cpu_time = cpu_time_of_this_thread() - began;
+  (is_due ? search_cpu_time_ : reading_cpu_time_) += cpu_time;
+  next_search_ = Clock::now() + cpu_time * pause_per_cpu_time;
 }
 
 // Size and time prove nothing for a mapping or a long write. So such a file is read at each look,
@@ -137,9 +139,12 @@ std::optional<EarlySender::Pending> EarlySender::check(const std::string& path,
   const bool may_differ_unseen = (sent != nullptr && sent->is_doubtful) ||
                                  (writers_.is_mapped(status) && !local::has_true_times(top_.get()));
   if (looks_unchanged && !may_differ_unseen) return std::nullopt;
+  if (!looks_unchanged && writers_.is_locked(status)) return file;
   if (S_ISREG(status.mode)) {
+    const Duration began = cpu_time_of_this_thread();
     file.digest = file.is_doubtful || looks_unchanged ? read_digest(top_.get(), path, status)
                                                       : offer.digest_on_arrival(now);
+    reading_cpu_time_ += cpu_time_of_this_thread() - began;
   }
   if (!looks_unchanged) return file;
   if (sent == nullptr)
@@ -214,6 +219,17 @@ void EarlySender::note_progress() {
       file.progress = progress_of(open(file).value_or(Fd()).get(), file.state);
     if (!S_ISDIR(file.state.mode) && file.state.changed >= walk_.began)
       file.progress = std::max(file.progress, Progress::growing_slowly);
+    // Without ferry, the lock would tell the script that the file is not finished.
+    if (S_ISREG(file.state.mode) && writers_.is_locked(walk_.found.at(file.path))) {
+      file.progress = Progress::changing;
+      file.has_waited = true;
+    }
+    // Only a transfer would show that a mapping is still in use, so two looks must agree first.
+    if (since && !sent->second.is_taken && file.has_digest && sent->second.has_digest &&
+        file.state.size == sent->second.offered.size &&
+        file.state.contents_digest != sent->second.offered.contents_digest &&
+        writers_.is_mapped(walk_.found.at(file.path)))
+      file.progress = std::max(file.progress, Progress::changing);
     if (sent != sent_.end() && sent->second.was_declined && file.obstacle.empty() &&
         Clock::now() < sent->second.next_transfer)
       file.obstacle = "it has just been declined";
@@ -221,12 +237,12 @@ void EarlySender::note_progress() {
 }
 
 // The node may have lost copies, or have one from an earlier store of a file that is as it left.
-bool EarlySender::knows_all_of(const std::vector<HeldCopy>& held) {
+bool EarlySender::knows_all_of(const std::vector<local::EarlyCopy>& held) {
   std::set<std::string> offered;
   for (const OfferedFile& file : offer_) offered.insert(file.path);
   std::set<std::string> listed;
   bool knows_all = true;
-  for (const auto& [copy, is_taken_away] : held) {
+  for (const local::EarlyCopy& copy : held) {
     listed.insert(copy.path);
     const auto now = walk_.found.find(copy.path);
     if (now != walk_.found.end() && !S_ISDIR(now->second.mode) && !copy.is_new &&
@@ -244,11 +260,14 @@ Result<> EarlySender::send(Stream& stream) {
   if (!has_offered_) FERRY_TRY(local::note_early_copies(stored_));
   has_offered_ = true;
   FERRY_TRY(send_message(stream, stored_.record.generation));
-  const auto held = FERRY_TRY(receive_each<HeldCopy>(stream));
+  const auto held = FERRY_TRY(receive_each<local::EarlyCopy>(stream));
   std::vector<std::string> lost;
   if (knows_all_of(held)) {
-    for (const auto& [copy, is_taken_away] : held) {
-      if (!walk_.found.contains(copy.path)) lost.push_back(copy.path);
+    for (const local::EarlyCopy& copy : held) {
+      // A walk finds nothing on a disk that fails.
+      if (!walk_.found.contains(copy.path) && !local::open_below(top_.get(), copy.path, O_PATH) &&
+          local::has_vanished(errno))
+        lost.push_back(copy.path);
     }
   } else {
     offer_.clear();
@@ -262,10 +281,7 @@ Result<> EarlySender::send(Stream& stream) {
   const auto answers = FERRY_TRY(receive_each<Answer>(stream));
   if (answers.size() != offer_.size()) return fail("the answers do not fit the offer");
   note_answers(answers, FERRY_TRY(receive_message<bool>(stream)));
-  const auto spare = find_files_to_give_up(top_.get(), held, free_memory_bytes_());
-  FERRY_TRY(send_message(stream, true));  // which fails if a move or the job's end has begun
-  give_up_files(stored_, top_.get(), spare);
-  return {};
+  return send_message(stream, true);
 }
 
 Result<> EarlySender::send_files(Stream& stream) {
