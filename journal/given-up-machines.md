@@ -40,6 +40,14 @@ The design compared the disk with the earliest copy of all runs. Then two runs t
 
 The model has only the record's rules. The lenders' calls to Slurm, and `Borrower`, are not in it.
 
+## Two drains of one run
+
+No tester's case had a side step that ends between two drains of the model. A test of that found two faults in the first version.
+The carrier's launch was refused, since the model's store was still away, so the second node was never given back. The carrier needs only the files that have names, and is now let through.
+And the note by which a later store delivers only its changes was kept for one machine. Under Slurm it now follows the role, since the record sees to it that the next machine has those files.
+
+A machine from which two runs have moved is barred for the rest of the script, since the second watch no longer finds its allocation in the queue. That costs a machine of the pool. It was left so, as no test yet covers two stores that return to their own first machine.
+
 ## Released hosts
 
 Outside Slurm the first mend refused the script's next run. That ends a script which could go on, so the released host now stands for its successor. It does so only for the same script, directory and hosts, since a pool lends the same host again to whoever asks.

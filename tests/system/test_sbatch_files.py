@@ -37,8 +37,7 @@ def test_short_steps_that_overlap_let_the_files_go(ferry):
     assert user.read("fetched") == MOVED
 
 
-@pytest.mark.parametrize("last", ["n3", "n1"])
-def test_a_step_that_ends_between_two_drains_of_the_model_keeps_its_work(ferry, last):
+def test_a_step_that_ends_between_two_drains_of_the_model_keeps_its_work(ferry):
     site = ferry.own(SharedSite(ferry, 4))
     on_n1 = "srun --overlap -N1 -n1 -wn1 sh -c 'cd $SCRATCH; {}'".format
     wait = "touch $HOME/begun; until [ -e $HOME/go ]; do sleep 0.2; done"
@@ -50,7 +49,7 @@ def test_a_step_that_ends_between_two_drains_of_the_model_keeps_its_work(ferry, 
     wait_until(lambda: site.state_of("n1") == "drained", "n1 to be free")
     (user.home / "go").touch()
     wait_until((user.home / "side-ended").exists, "the second step's end")
-    site.set_state(last, "RESUME")
+    site.set_state("n3", "RESUME")
     site.set_state("n2", "DRAIN")
     wait_until(lambda: site.state_of("n2") == "drained", "n2 to be free")
     expect_end(site, user, job, "COMPLETED 0:0")

@@ -136,6 +136,7 @@ void SchedulerWatch::note_ends_of_members(scheduler::ByNode<scheduler::NodeState
   if (!has_members()) return;
   const Result<scheduler::Roster> roster = scheduler::read_roster(spec_.agents.allocation);
   for (NodeId id = 0; id < nodes_.size(); ++id) {
+    if (spec_.nodes[id].is_vacant()) continue;
     Instant& ends_at = nodes_[id].ends_at;
     if (const auto* member = roster ? roster->find(spec_.nodes[id].allocation) : nullptr) {
       const Instant end = roster->is_running_out(*member, Clock::now()) ? member->ends_at : never;
