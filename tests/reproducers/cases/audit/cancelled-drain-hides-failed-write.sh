@@ -33,6 +33,6 @@ with open(job.path("n0", "result"), "rb") as result:
 whole = job.sh("n0", "tr -cd x <result | wc -c").split()[-1]
 print(heard, status, whole, re.findall(".*write out.*", job.logs()), flush=True)
 if status != 0 or not heard and whole != str(SIZE):
-    fail(f"fsync gave {heard or 'no error'}, the job exited {status}, and the disk has {whole} of the result's {SIZE} bytes")
+    fail(f"fsync gave {heard or 'no error'}, the job exited {status}, and {whole} of the result's {SIZE} bytes can be read")
 ok()
 END
