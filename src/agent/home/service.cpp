@@ -222,13 +222,13 @@ void Service::note_real_paths(JobId id, bool are_in_use) {
 
 image::home::Tenure Service::tenure_of(JobId job) const {
   if (!knows(job)) return {Site::regained};
-  if (!jobs_.at(job).from_launch) {
-    return {.site = Site::regained,
-            .work_directories = jobs_.at(job).directories,
-            .was_lent = jobs_.at(job).was_lent,
-            .serves_script = jobs_.at(job).serves_script};
-  }
-  return {Site::kept, jobs_.at(job).ranks_left, jobs_.at(job).directories};
+  const KnownJob& known = jobs_.at(job);
+  return {.site = known.from_launch ? Site::kept : Site::regained,
+          .ranks_left = known.from_launch ? known.ranks_left : Duration(),
+          .work_directories = known.directories,
+          .has_own_place = std::ranges::count(known.first_nodes, known.self) > 0,
+          .was_lent = !known.from_launch && known.was_lent,
+          .serves_script = !known.from_launch && known.serves_script};
 }
 
 void Service::note_risk(JobId id, bool is_at_risk) {

@@ -236,6 +236,16 @@ void describe_early_copies(const EarlyBase& early, const Versions& versions,
   circumstances.linked_inodes = linked_inodes_of(versions.before);
 }
 
+// To another group, all of a successor's new files look like another job's outdated copies.
+FileStates output_in(const History& history, const local::Record& record, bool is_successor) {
+  FileStates output = history.written;
+  if (is_successor) output.insert(history.named.begin(), history.named.end());
+  for (const auto& file : history.restored) {
+    if (file.second.modified >= record.started) output.insert(file);
+  }
+  return output;
+}
+
 }  // namespace
 
 Result<Parcel> survey(const std::vector<local::StoredRoot>& roots, local::Decoys decoys) {
@@ -326,9 +336,11 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                               record.started,
                               fmt::format("ferry-{:08x}", address.job >> 32),
                               history,
-                              own_output};
+                              is_successor ? FileStates() : own_output};
   circumstances.is_successor = is_successor;
+  circumstances.has_own_place = address.tenure.has_own_place && address.keeps_store;
   describe_root(record, address.tenure, circumstances);
+  find_leftovers(address, record.root, circumstances);
   // A machine that has replaced the first node has files of its own.
   if (address.first_node != record.home_node) circumstances.site = Site::foreign;
   const bool is_first_node = circumstances.site != Site::foreign;
@@ -375,11 +387,8 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   if (shares_settled)
     note_settled(address.find_others_settled_prefixes, record, plan.history.named);
   history = std::move(plan.history);
-  if (!is_first_node) return plan;
-  own_output = history.written;
-  for (const auto& file : history.restored) {
-    if (file.second.modified >= record.started) own_output.insert(file);
-  }
+  if (address.tenure.site == Site::foreign) return plan;
+  own_output = output_in(history, record, is_successor);
   if (!own_output.empty() && !address.output_prefix.empty() && address.holds_others_files()) {
     own_output.merge(load_history(output_path).written);
     save_history(output_path, {.written = own_output});

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "image/local/guarded.h"
+#include "image/local/status.h"
 
 namespace ferry::image::home {
 namespace {
@@ -26,6 +27,11 @@ Result<> set_mark(const local::StoredRoot& root, StoreMark mark) {
 
 bool has_mark(const local::StoredRoot& root, StoreMark mark) {
   return access(path_of(root, mark).c_str(), F_OK) == 0;
+}
+
+std::optional<Duration> time_of_mark(const local::StoredRoot& root, StoreMark mark) {
+  const auto status = local::status_at(AT_FDCWD, path_of(root, mark));
+  return status ? std::optional(status->times.modified) : std::nullopt;
 }
 
 Result<> write_inventory(const local::StoredRoot& root, const local::FileStates& files) {
