@@ -61,13 +61,19 @@ A new file that the disk has cut short, of which there is no copy, shows no sign
 
 `files/histories` runs the testers' histories. Its script now waits for a marker, and no longer for three quiet seconds.
 
-RESULTS
+The seeds 100 to 135 ran with `COUNT=60 ROUNDS=3`, which gives 2,160 histories. Odd seeds had directories, and a third had further moves. Twelve seeds had no fault. The others had a loss of the first node's power during the job, after a kill, or within the return.
+Every job ended with 0, and 4 histories left another tree than a plain directory. In each, a link of the script's missed a later write, as described below.
+
+The script's work is always noted before the power is cut. So no history tries the five seconds in which it is not.
 
 They showed three more faults, which are mended: the false sign above, a directory from before the drain that a new agent brought back after the script had packed it, and a 125 for such a directory that the script had moved aside before the model made the next.
 
 ## What is left
 
-- **A link of the script's misses a rewrite in place** if the group then renames or removes that file. The link keeps the version that the script had saved. To rewrite during the job would show readers half a file.
+- **A link of the script's misses a rewrite in place** or an append, if the group renames or removes that file before the return. The link keeps the version that the script had saved. To rewrite during the job would show readers half a file.
 - **The removal of a file that has left does not go ahead.** So `cp -u` at home still skips it, and the return then removes it. The list could hold such a removal. But the original would then be gone while its successor may exist only in the store, and the return's ties, the traces of kept copies and the heirs all read that original.
 - **Nothing goes the other way.** A moved rank does not see the script's later writes.
 - **A drain onto a first node does not count the copies as free room.** They take a quarter of the disk at most.
+- **A script that moves its output away frees no room in the store.** [The attempt](bugs/offloaded-output-fills-disks.md) lost data.
+- **A marker from before the move stays** when the ranks remove it, beside the copies of later files. That is the removal of a file that has left.
+- **A cleaner that takes only new output from the store** looks like the rank's own removal (`core/cleaner-takes-new-output`). Decoys for new files would show it. But a decoy that is given up stays on the disk, so a model that rotates its output would leave one for each file, and the list of decoys has no lock. That was not built.
