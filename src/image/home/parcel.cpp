@@ -214,6 +214,28 @@ void describe_root(const local::Record& record, const Tenure& tenure,
   if (tenure.seals.contains(record.root)) circumstances.seal = tenure.seals.at(record.root);
 }
 
+// What is left for this group to decide on its first node. Nothing if that is all of it.
+std::optional<Versions> heed_other_jobs(const std::string& news_prefix, const std::string& root,
+                                        local::MarkId mark, const Versions& versions,
+                                        Circumstances& circumstances) {
+  std::optional<Versions> rest;
+  const auto narrow_to = [&](std::optional<Versions> fewer) {
+    if (fewer) rest = std::move(fewer);
+  };
+  if (!news_prefix.empty()) {
+    if (circumstances.site == Site::regained) rest = heed_news(news_prefix, root, versions);
+    if (versions.has_had_receipt)
+      circumstances.earlier.restored.merge(outdated_duplicates(news_prefix, root, versions));
+    if (versions.has_changes)
+      circumstances.restored_by_others = restored_by_others(news_prefix, root);
+    if (!versions.is_file)
+      narrow_to(
+          heed_given_up(news_prefix, root, rest ? *rest : versions, circumstances.used_up_paths));
+  }
+  if (!versions.is_file) narrow_to(heed_others_early_copies(root, mark, rest ? *rest : versions));
+  return rest;
+}
+
 void describe_early_copies(const EarlyBase& early, const Versions& versions,
                            Circumstances& circumstances) {
   circumstances.half_written = early.half_written;
@@ -337,24 +359,10 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   if (shares_settled)
     circumstances.earlier.written.merge(
         output_of_earlier_jobs(address.settled_prefix, record, versions.after));
-  std::optional<Versions> rest;
-  if (shares_news && circumstances.site == Site::regained)
-    rest = heed_news(address.news_prefix, record.root, versions);
-  if (shares_news && versions.has_had_receipt)
-    circumstances.earlier.restored.merge(
-        outdated_duplicates(address.news_prefix, record.root, versions));
-  if (shares_news && versions.has_changes)
-    circumstances.restored_by_others = restored_by_others(address.news_prefix, record.root);
   const local::MarkId mark = local::seal_id(address.job, record.home_node);
-  if (shares_news && !versions.is_file) {
-    if (auto own = heed_given_up(address.news_prefix, record.root, rest ? *rest : versions,
-                                 circumstances.used_up_paths))
-      rest = std::move(own);
-  }
-  if (is_first_node && !versions.is_file) {
-    if (auto own = heed_others_early_copies(record.root, mark, rest ? *rest : versions))
-      rest = std::move(own);
-  }
+  std::optional<Versions> rest;
+  if (is_first_node)
+    rest = heed_other_jobs(address.news_prefix, record.root, mark, versions, circumstances);
   EarlyBase early;
   if (is_first_node && versions.has_changes && !versions.is_file)
     early = FERRY_TRY(read_early_base(record.root, mark, rest ? *rest : versions));
