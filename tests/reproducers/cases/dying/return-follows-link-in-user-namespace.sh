@@ -11,7 +11,7 @@ site = Site(rate=None)
 for machine in site.machines.values():
     sh(f"nsenter --target={machine.pid} --mount sh -ec 'install -d -o 2001 -g 2001 /home/alice; install -d -o {OWNER} -m 700 /home/alice/case'")
 site.n1.run("mkdir", "-m", "700", "/home/user/.ssh")
-site.start("--wdir", "/home/alice/case", "/programs/model", 1, ranks=1)
+site.start("--wdir", "/home/alice/case", "-x", "PERIOD=1", "/programs/model", 1, ranks=1)
 site.wait(site.drain(), 60) == 0 or fail(f"set-up: {site.drain_output()}")
 sh(f"nsenter --target={site.n1.pid} --mount setpriv --reuid=2001 --regid=2001 --clear-groups sh -ec 'cd /home/alice; mv case old; ln -s /home/user/.ssh case'")
 site.tell("end")

@@ -5,10 +5,13 @@ PYTHONPATH=$CASES python3 - <<'END'
 from site_of_machines import *
 
 SENDER = """
-import ctypes, signal, sys, time
+import contextlib, ctypes, signal, sys, time
 libc, sent = ctypes.CDLL(None), dict.fromkeys(map(int, sys.argv[1:]), 0)
+def has_taken_all(pid):
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/status") as status:
+        return "ShdPnd:\\t0000000000000000" in status.read()
 while True:
-    for pid in sent:
+    for pid in filter(has_taken_all, sent):
         for _ in range(3):
             sent[pid] += libc.sigqueue(pid, signal.SIGRTMIN + 2, ctypes.c_long(sent[pid] + 1)) == 0
     time.sleep(0.01)
