@@ -50,7 +50,7 @@ A machine from which two runs have moved is barred for the rest of the script, s
 
 ## Released hosts
 
-Outside Slurm the first mend refused the script's next run. That ends a script which could go on, so the released host now stands for its successor. It does so only for the same script, directory and hosts, since a pool lends the same host again to whoever asks.
+Outside Slurm the first mend refused the script's next run. That ends a script which could go on, so the released host now stands for its successor. It does so only for the same script and hosts, since a pool lends the same host again to whoever asks. At first the directory had to be the same too, and an independent tester (a model) showed that a `cd` between two runs then led to the released host.
 
 ## What is left
 

@@ -8,6 +8,6 @@
 
 **Cost.** A run that starts before the first has ended does not know of it.
 
-**Test.** `batch/next-run-starts-on-released-host`.
+**Test.** `batch/next-run-starts-on-released-host` and `batch/next-run-from-other-directory`.
 
 **Found by.** An independent tester (a model).

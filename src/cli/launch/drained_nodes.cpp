@@ -56,6 +56,11 @@ std::string identify_process(pid_t pid) {
   return fmt::format("{}.{}", pid, fields.size() > start_time ? fields[start_time] : "");
 }
 
+std::string own_directory_digest() {
+  std::error_code error;
+  return std::to_string(hash_value(std::filesystem::current_path(error)));
+}
+
 std::string record_name(const protocol::AgentOptions& agents) {
   return agents.launcher == Launcher::slurm ? agents.allocation : no_allocation;
 }
@@ -202,11 +207,6 @@ bool is_own_script(std::string_view script) {
   const std::string own = own_script();
   const auto marks = split(script, ",");
   return std::ranges::find_first_of(marks, split(own, ",")) != marks.end();
-}
-
-std::string own_directory_digest() {
-  std::error_code error;
-  return std::to_string(hash_value(std::filesystem::current_path(error)));
 }
 
 void DrainedNodes::add(const protocol::history::Event& event) {

@@ -10,7 +10,6 @@ namespace ferry::cli {
 // The commands of one script share an allocation, a session or a parent.
 std::string own_script();
 bool is_own_script(std::string_view script);
-std::string own_directory_digest();
 
 // Follows a job's events, for the record that its end leaves.
 class DrainedNodes {

@@ -1,5 +1,5 @@
 // The record is a log, with a line for each job that has released a host:
-//   SCRIPT DIRECTORY, and for each host of its launch HOST SUCCESSOR USER@ADDRESS PORT
+//   SCRIPT, and for each host of its launch HOST SUCCESSOR USER@ADDRESS PORT
 // A host that has stayed is its own successor, and one that has gone without any has "-".
 #include "cli/launch/released_hosts.h"
 
@@ -60,7 +60,7 @@ void note_released_hosts(const protocol::JobSpec& spec) {
   if (spec.rejoin_config.release_command.empty() || launcher == Launcher::stand_in ||
       spec.count_replacements() == 0)
     return;
-  std::string line = fmt::format("{} {}", own_script(), own_directory_digest());
+  std::string line = own_script();
   for (const protocol::NodeSpec& place : spec.nodes) {
     const std::string& first = protocol::borrow::first_machine_of(place);
     if (first.empty()) continue;
@@ -80,9 +80,8 @@ Result<> follow_released_hosts(Nodes& nodes) {
   const std::vector<Host> written = nodes.hosts;
   for (const std::string_view line : split(text, "\n")) {
     const std::vector<std::string_view> words = split(line, " ");
-    if (words.size() < 2 || !is_own_script(words[0]) || words[1] != own_directory_digest())
-      continue;
-    const Successors successors = parse_successors(std::span(words).subspan(2));
+    if (words.empty() || !is_own_script(words[0])) continue;
+    const Successors successors = parse_successors(std::span(words).subspan(1));
     if (!is_same_line(nodes.hosts, successors)) continue;
     substitute(nodes.hosts, successors);
     for (std::vector<Host>& own : nodes.of_parts) substitute(own, successors);
