@@ -63,17 +63,23 @@ def test_each_kind_of_command_fails_once(ferry, where, effect):
 
 
 @pytest.mark.parametrize("command", ["scontrol show job", "sbatch --parsable", "scontrol update"])
-def test_the_controller_stalls_for_longer_than_a_command_waits(ferry, command):
+@pytest.mark.parametrize("fault", ["stall", "restart"])
+def test_the_controller_is_away_for_longer_than_a_command_waits(ferry, command, fault):
     site = ferry.own(Site(ferry, 3, settings="MessageTimeout=3"))
     user, job = submit_with_commands(site, f"""
         case "$name $*" in *--test-only*) ;; "{command}"*) if mkdir $HOME/seen/once 2>/dev/null; then
             until [ -e $HOME/go ]; do sleep 0.1; done; real "$@" || {{ touch $HOME/failed; exit 1; }}; exit
         fi; esac""")
     wait_until((user.home / "seen/once").exists, "the command")
-    send_signal([site.controller.pid], signal.SIGSTOP)
+    send_signal([site.controller.pid], signal.SIGSTOP if fault == "stall" else signal.SIGTERM)
+    if fault == "restart":
+        site.controller.wait()
     (user.home / "go").touch()
     wait_until((user.home / "failed").exists, "the command to give up")
-    send_signal([site.controller.pid], signal.SIGCONT)
+    if fault == "restart":
+        site.log_in("slurmctld", "-D")
+    else:
+        send_signal([site.controller.pid], signal.SIGCONT)
     expect_to_survive_preemption(site, user, job)
 
 
