@@ -31,6 +31,59 @@ struct ScriptLine {
   }
 };
 
+std::vector<ScriptLine> commands_in(std::string_view script) {
+  std::vector<ScriptLine> lines;
+  for (const std::string_view text : split(script, "\n")) {
+    ScriptLine line{text.substr(0, text.find(" #"))};
+    if (!line.words.empty() && line.words.front().starts_with('#')) continue;
+    lines.push_back(std::move(line));
+  }
+  return lines;
+}
+
+bool has_launch(const ScriptLine& line) {
+  return line.names(launchers) || line.names("ferry");
+}
+
+bool has_background_command(const ScriptLine& line) {
+  const std::string text = fmt::format(" {} ", line.text);
+  for (std::size_t at = 0; (at = text.find('&', at + 1)) != text.npos;) {
+    if (!is_one_of(text.substr(at - 1, 1), "& > < |") && !is_one_of(text.substr(at + 1, 1), "& >"))
+      return true;
+  }
+  return false;
+}
+
+// One launch that the script only waits for, as it must to take a signal, has nothing beside it.
+bool may_run_side_by_side(std::span<const ScriptLine> lines) {
+  if (std::ranges::any_of(lines, [](const ScriptLine& line) {
+        return line.names("parallel xargs fork") || line.contains("Popen Thread Pool");
+      }))
+    return true;
+  const auto count = std::ranges::count_if(lines, has_background_command);
+  if (count == 0) return false;
+  const ScriptLine& line = *std::ranges::find_if(lines, has_background_command);
+  const auto is_launcher = [](std::string_view word) { return is_one_of(word, launchers); };
+  return count > 1 || !has_launch(line) || std::ranges::count_if(line.words, is_launcher) > 1 ||
+         std::ranges::count_if(lines, has_launch) > 1 ||
+         std::ranges::any_of(lines, [](const auto& each) { return each.names("for while until"); });
+}
+
+// A function or a subshell does not inherit the trap that keeps the stand-ins first in bash.
+bool changes_path_for_launch_in_block(std::span<const ScriptLine> lines) {
+  std::ptrdiff_t depth = 0;
+  bool is_changed = false;
+  for (const ScriptLine& line : lines) {
+    const auto count = [&](char bracket) { return std::ranges::count(line.text, bracket); };
+    const std::ptrdiff_t opened = count('{') + count('(');
+    is_changed |= (depth > 0 || opened > 0) && line.names("module PATH");
+    if (is_changed && has_launch(line)) return true;
+    depth = std::max<std::ptrdiff_t>(depth + opened - count('}') - count(')'), 0);
+    is_changed &= depth > 0;
+  }
+  return false;
+}
+
 std::optional<std::string_view> find_other_launcher(const ScriptLine& line,
                                                     const std::set<std::string>& others) {
   constexpr std::string_view without_stand_in =
@@ -75,16 +128,17 @@ SplitPlan judge_script(std::string_view script, const std::set<std::string>& oth
   const bool is_bash = ScriptLine{script.substr(0, script.find('\n'))}.contains("bash");
   SplitPlan plan;
   bool has_launched = false;
-  for (const std::string_view text : split(script, "\n")) {
-    const ScriptLine line{text.substr(0, text.find(" #"))};
-    if (line.words.empty() || line.words.front().starts_with('#')) continue;
+  const std::vector<ScriptLine> lines = commands_in(script);
+  if (std::ranges::count_if(lines, has_launch) > 1 && changes_path_for_launch_in_block(lines))
+    return {stays_whole, "the script changes its PATH for a launch in a function or a subshell"};
+  for (const ScriptLine& line : lines) {
     if (const auto word = find_other_launcher(line, other_launchers))
       return {stays_whole, fmt::format("the script runs {}, which is not ferry's", *word)};
     if (const char* need = has_launched ? find_need_after_launch(line, is_bash) : nullptr)
       return {stays_whole, fmt::format("the script {}", need)};
     if (line.names("scp rsync") && line.contains(":"))
       plan = {moves_out, "the script may have put files on its nodes"};
-    has_launched |= line.names(launchers) || line.names("ferry");
+    has_launched |= has_launch(line);
   }
   return plan;
 }
@@ -101,7 +155,11 @@ SplitPlan plan_split(const SplitFacts& facts) {
   if (facts.has_other_steps) return {stays_whole, "another step runs on its nodes"};
   SplitPlan plan = judge_script(facts.script, facts.other_launchers);
   const char* reason = find_reason_to_move_out(facts);
-  return plan.way == in_place && reason != nullptr ? SplitPlan{moves_out, reason} : plan;
+  if (plan.way == in_place && reason != nullptr) plan = {moves_out, reason};
+  // Runs that move get a copy each of their node's files, and nobody has asked for this move.
+  if (plan.way == moves_out && may_run_side_by_side(commands_in(facts.script)))
+    return {stays_whole, plan.reason + ", and steps side by side would be parted by a move"};
+  return plan;
 }
 
 }  // namespace ferry::cli

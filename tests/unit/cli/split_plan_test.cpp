@@ -55,6 +55,29 @@ TEST(SplitPlan, AScriptThatWouldBypassTheStandInsStaysWhole) {
   EXPECT_EQ(judge_script("#!/bin/sh\nscp input $node:/tmp\nsrun a", {}).way, moves_out);
 }
 
+TEST(SplitPlan, StepsSideBySideDoNotMoveOut) {
+  const auto way_of = [](const std::string& text) {
+    return way_after([&](auto& facts) {
+      facts.script = "#!/bin/bash\n" + text;
+      facts.site.has_prolog = true;
+    });
+  };
+  for (const char* text : {"mpirun a &\nsrun b", "srun a & srun b", "s=srun\n$s a &\n$s b",
+                           "for x in 1 2; do\n srun a &\ndone", "ls | xargs -P4 srun"})
+    EXPECT_EQ(way_of(text), stays_whole) << text;
+  for (const char* text : {"mpirun a &\nwait", "srun a 2>&1 && srun b &>log |& cat"})
+    EXPECT_EQ(way_of(text), moves_out) << text;
+}
+
+TEST(SplitPlan, BashKeepsTheStandInsFirstOnlyOutsideFunctionsAndSubshells) {
+  for (const std::string text :
+       {"f() {\n module load a\n mpirun a\n}", "(module load a; mpirun a)"})
+    EXPECT_EQ(judge_script("#!/bin/bash\nsrun a\n" + text, {}).way, stays_whole) << text;
+  for (const std::string text :
+       {"f() {\n module load a\n}\nf\nmpirun a", "PATH=$(pwd):${PATH}\nsrun a"})
+    EXPECT_EQ(judge_script("#!/bin/bash\nsrun a\n" + text, {}).way, in_place) << text;
+}
+
 TEST(SplitPlan, OrdinaryScriptsAreSplit) {
   for (const std::string text :
        {"module load mpi\nmpirun a >mpirun.log\nmodule load nco", "# /usr/bin/srun a\nsrun a # ssh",
