@@ -4,7 +4,8 @@
 
 **Cause.** A member's agent ignores the SIGTERM that begins a grace time, and the job was warned only while no successor ran.
 
-**Fix.** `ferry watch` notes a drain that has failed. `next_warning()` then gives the job its own signal, and later SIGTERM.
+**Fix.** A drain counts as refused if it has failed, or has had a machine and no move for a quarter of the notice. `next_warning()` then gives the job its own signal, and later SIGTERM.
+The first version waited for the drain's end. But a drain with a deadline tries to its last moment, so the signal came 3 s after the grace time, and the case passed only while Slurm was late too. The second read the history, which has no refusal until then either.
 
 **Cost.** The ranks have half of the grace time, or a quarter for SIGTERM after a signal of their own. The first half is left for another try.
 

@@ -30,6 +30,12 @@ Instant time_to_warn(Instant noticed, Instant ends_at, Duration lead) {
   return std::max(ends_at - lead, noticed + (ends_at - noticed) / 2);
 }
 
+void Standstill::note(DrainPace pace, Instant now) {
+  if (pace == DrainPace::copies) length_ = {};
+  if (pace == DrainPace::stands_still && since_ != never) length_ += now - since_;
+  since_ = pace == DrainPace::stands_still ? now : never;
+}
+
 Warned next_warning(const EndOfHolder& end, const std::optional<scheduler::Warning>& asked,
                     Warned so_far, Instant now) {
   const Duration notice = end.ends_at - end.noticed;

@@ -28,6 +28,23 @@ RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
 // most leads, so half of the time since it was `noticed` is left for a successor to come.
 Instant time_to_warn(Instant noticed, Instant ends_at, Duration lead);
 
+enum class DrainPace : std::uint8_t {
+  unknown,       // as while it waits for a machine, or prepares a move
+  stands_still,  // it has a machine, and no move
+  copies,
+};
+
+// How long a drain has stood still since it last copied. One whose moves are refused mostly does.
+class Standstill {
+ public:
+  void note(DrainPace pace, Instant now);
+  bool shows_refusal(Duration notice) const { return length_ > notice / 4; }
+
+ private:
+  Instant since_ = never;  // the last look, if it stood still then
+  Duration length_{};
+};
+
 struct EndOfHolder {
   Instant noticed;
   Instant ends_at;

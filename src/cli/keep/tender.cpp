@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/keep/stuck_ranks.h"
 #include "cli/launch/script_notices.h"
 #include "cli/rejoin/role_files.h"
 #include "scheduler/allocation.h"
@@ -133,6 +134,7 @@ void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& 
   }
   role.holder = holder;
   role.warned = Warned::not_yet;
+  role.standstill = {};
   role.noticed_end = never;
 }
 
@@ -172,8 +174,12 @@ void Tender::carry(const std::string& name, Role& role) {
 void Tender::warn(Role& role, const Member& holder, bool has_successor) {
   role.noticed_end = std::min(role.noticed_end, Clock::now());
   if (!has_begun_) return;
+  if (role.warned == Warned::with_sigterm || (!warning_ && !holder.is_preempted)) return;
+  role.standstill.note(look_at_drain(holder.node), Clock::now());
+  const bool is_refused = has_refused_drain(holder.allocation) ||
+                          role.standstill.shows_refusal(holder.ends_at - role.noticed_end);
   const EndOfHolder end{role.noticed_end, holder.ends_at, holder.is_preempted, has_successor,
-                        has_refused_drain(holder.allocation)};
+                        is_refused};
   const Warned next = next_warning(end, warning_, role.warned, Clock::now());
   if (next == role.warned) return;
   const scheduler::Warning warning =

@@ -32,6 +32,7 @@ class Tender {
     std::uint32_t cpus = 0;
     std::string holder;  // the allocation that the next two are about
     Instant noticed_end = never;
+    Standstill standstill;
     Warned warned = Warned::not_yet;
     bool stays_in_first = false;  // since it could not be moved out
     pid_t carrier = 0;

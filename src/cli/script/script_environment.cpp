@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "agent/contact.h"
 #include "base/installation.h"
 #include "base/text.h"
 #include "scheduler/allocation.h"
@@ -53,6 +54,7 @@ void set_variables_of_script(const std::string& signal) {
   insert_hook("BASH_ENV", "script/bash-env", "FERRY_BASH_ENV", variable("BASH_ENV"));
   setenv(stand_ins_variable, stand_ins.c_str(), 1);
   set_or_unset(signal_variable, signal);
+  setenv("FERRY_HOME", agent::ferry_home().c_str(), 1);  // the script may change $HOME
   if (!variable("PATH").starts_with(stand_ins + ":"))
     setenv("PATH", (stand_ins + ":" + variable("PATH")).c_str(), 1);
 }

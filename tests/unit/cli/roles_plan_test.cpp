@@ -54,6 +54,19 @@ TEST(RolesPlan, AWarningLeavesHalfOfAShortTimeToTheSuccessor) {
   EXPECT_EQ(time_to_warn(now, now + 1800s, 90s), now + 1710s);
 }
 
+TEST(Standstill, OnlyTimeWithoutAMoveCountsAndACopyEndsIt) {
+  using enum DrainPace;
+  Standstill standstill;
+  Instant now{};
+  for (const DrainPace pace : {unknown, stands_still, unknown, unknown, stands_still, stands_still})
+    standstill.note(pace, now += 6s);
+  EXPECT_FALSE(standstill.shows_refusal(40s));
+  standstill.note(stands_still, now += 6s);
+  EXPECT_TRUE(standstill.shows_refusal(40s));
+  standstill.note(copies, now + 1s);
+  EXPECT_FALSE(standstill.shows_refusal(40s));
+}
+
 TEST(NextWarning, RanksThatCannotLeaveGetWhatSlurmWouldSend) {
   using enum Warned;
   const Instant start{};
