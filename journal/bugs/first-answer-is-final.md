@@ -11,3 +11,5 @@
 **Tests.** `tests/system/test_sbatch_controller.py`, `clients/slow-controller-fails-new-script` and `Roster.AMemberThatIsStoppedOrSignalledKeepsItsNode`.
 
 **Found by.** Two reviewers and an independent tester (models).
+
+**Still open.** If the controller of Slurm 22.05 restarts just before the shrink, it refuses the next step with "Memory required by task is not available". A plain job with a step across a restart does not show that. `--mem=0` for the step that sweeps the requests was tried, and did not help.

@@ -62,8 +62,13 @@ def test_each_kind_of_command_fails_once(ferry, where, effect):
     expect_to_survive_preemption(site, user, job)
 
 
-@pytest.mark.parametrize("command", ["scontrol show job", "sbatch --parsable", "scontrol update"])
-@pytest.mark.parametrize("fault", ["stall", "restart"])
+REFUSES_STEPS = pytest.mark.xfail(reason="Slurm 22.05 then finds no memory for a step of the job that has shrunk")
+
+
+@pytest.mark.parametrize("fault, command", [
+    ("stall", "scontrol show job"), ("stall", "sbatch --parsable"), ("stall", "scontrol update"),
+    ("restart", "scontrol show job"), pytest.param("restart", "sbatch --parsable", marks=REFUSES_STEPS),
+    pytest.param("restart", "scontrol update", marks=REFUSES_STEPS)])
 def test_the_controller_is_away_for_longer_than_a_command_waits(ferry, command, fault):
     site = ferry.own(Site(ferry, 3, settings="MessageTimeout=3"))
     user, job = submit_with_commands(site, f"""

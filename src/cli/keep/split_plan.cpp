@@ -54,19 +54,18 @@ bool has_background_command(const ScriptLine& line) {
   return false;
 }
 
-// One launch that the script only waits for, as it must to take a signal, has nothing beside it.
-bool may_run_side_by_side(std::span<const ScriptLine> lines) {
-  if (std::ranges::any_of(lines, [](const ScriptLine& line) {
-        return line.names("parallel xargs fork") || line.contains("Popen Thread Pool");
-      }))
-    return true;
-  const auto count = std::ranges::count_if(lines, has_background_command);
-  if (count == 0) return false;
-  const ScriptLine& line = *std::ranges::find_if(lines, has_background_command);
-  const auto is_launcher = [](std::string_view word) { return is_one_of(word, launchers); };
-  return count > 1 || !has_launch(line) || std::ranges::count_if(line.words, is_launcher) > 1 ||
-         std::ranges::count_if(lines, has_launch) > 1 ||
-         std::ranges::any_of(lines, [](const auto& each) { return each.names("for while until"); });
+// Runs that move get a copy each of their node's files, and a machine with another name. That is
+// the price of a preemption, and too high for a move that nobody has asked for.
+const char* find_reason_not_to_move(std::string_view script) {
+  for (const ScriptLine& line : commands_in(script)) {
+    if (has_background_command(line) || line.names("parallel xargs fork") ||
+        line.contains("Popen Thread Pool"))
+      return "runs commands side by side";
+    if (line.contains("NODELIST hostname nodelist") ||
+        (has_launch(line) && (line.contains("-host -machinefile") || line.names("-w -H"))))
+      return "uses the names of its nodes";
+  }
+  return nullptr;
 }
 
 // A function or a subshell does not inherit the trap that keeps the stand-ins first in bash.
@@ -104,8 +103,8 @@ const char* find_need_after_launch(const ScriptLine& line, bool is_bash) {
   if (!is_bash && line.names("module PATH")) return "changes its PATH after a launch";
   if (line.names("squeue scontrol sacct") && line.contains("%D %N %C NumNodes NumCPUs NodeList"))
     return "asks Slurm for the job's size after a launch";
-  if (line.names("srun") && line.contains("%t %n %N"))
-    return "has a step with a file for each task";
+  if (line.names("srun") && line.contains("%t %n %N %J %s"))
+    return "has a step with files of its own";
   return nullptr;
 }
 
@@ -156,9 +155,8 @@ SplitPlan plan_split(const SplitFacts& facts) {
   SplitPlan plan = judge_script(facts.script, facts.other_launchers);
   const char* reason = find_reason_to_move_out(facts);
   if (plan.way == in_place && reason != nullptr) plan = {moves_out, reason};
-  // Runs that move get a copy each of their node's files, and nobody has asked for this move.
-  if (plan.way == moves_out && may_run_side_by_side(commands_in(facts.script)))
-    return {stays_whole, plan.reason + ", and steps side by side would be parted by a move"};
+  if (const char* bar = plan.way == moves_out ? find_reason_not_to_move(facts.script) : nullptr)
+    return {stays_whole, fmt::format("{}, and the script {}", plan.reason, bar)};
   return plan;
 }
 

@@ -18,9 +18,8 @@
 namespace ferry::cli {
 
 Result<> start_sweeper() {
-  protocol::AgentOptions own{.allocation = scheduler::own_allocation(), .step_name = "ferry-sweep"};
-  // A controller that restarts would count all of the job's memory as this step's.
-  own.step_options = {"--mem=0"};
+  const protocol::AgentOptions own{.allocation = scheduler::own_allocation(),
+                                   .step_name = "ferry-sweep"};
   const scheduler::StepCommand step = scheduler::step_command(
       std::array{scheduler::own_node_name()}, own, {own_executable(), "keep", "--sweep"});
   const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));

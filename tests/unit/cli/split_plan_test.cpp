@@ -55,7 +55,7 @@ TEST(SplitPlan, AScriptThatWouldBypassTheStandInsStaysWhole) {
   EXPECT_EQ(judge_script("#!/bin/sh\nscp input $node:/tmp\nsrun a", {}).way, moves_out);
 }
 
-TEST(SplitPlan, StepsSideBySideDoNotMoveOut) {
+TEST(SplitPlan, AScriptThatCouldNoticeAMoveDoesNotMoveOut) {
   const auto way_of = [](const std::string& text) {
     return way_after([&](auto& facts) {
       facts.script = "#!/bin/bash\n" + text;
@@ -63,9 +63,10 @@ TEST(SplitPlan, StepsSideBySideDoNotMoveOut) {
     });
   };
   for (const char* text : {"mpirun a &\nsrun b", "srun a & srun b", "s=srun\n$s a &\n$s b",
-                           "for x in 1 2; do\n srun a &\ndone", "ls | xargs -P4 srun"})
+                           "for x in 1 2; do\n srun a &\ndone", "ls | xargs -P4 srun",
+                           "srun -w $a b", "scontrol show hostnames >hosts"})
     EXPECT_EQ(way_of(text), stays_whole) << text;
-  for (const char* text : {"mpirun a &\nwait", "srun a 2>&1 && srun b &>log |& cat"})
+  for (const char* text : {"mpirun a\nsrun b", "srun a 2>&1 && srun b &>log |& cat"})
     EXPECT_EQ(way_of(text), moves_out) << text;
 }
 
