@@ -62,7 +62,8 @@ def test_each_kind_of_command_fails_once(ferry, where, effect):
     expect_to_survive_preemption(site, user, job)
 
 
-REFUSES_STEPS = pytest.mark.xfail(reason="Slurm 22.05 then finds no memory for a step of the job that has shrunk")
+REFUSES_STEPS = pytest.mark.xfail(strict=True, raises=AssertionError,
+                                  reason="Slurm 22.05 then finds no memory for a step of the job that has shrunk")
 
 
 @pytest.mark.parametrize("fault, command", [
