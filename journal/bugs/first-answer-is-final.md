@@ -1,6 +1,6 @@
 # One lost answer of Slurm's ends a script
 
-**Symptom.** A controller that stalled for 25 s failed a job with 125 before its first line. With commands that each failed once, a launch lost the site's MUNGE socket, and the job was cancelled. `SBATCH_WAIT` in a script held up its requests. A script of four nodes made 3.2 calls a second, where Slurm's rate limit allows 2.
+**Symptom.** A controller that stalled for 25 s failed a job with 125 before its first line. With commands that each failed once, a launch lost the site's MUNGE socket, and the job was cancelled. A script of four nodes made 3.2 calls a second even once its members took turns, where Slurm's rate limit allows 2. That `SBATCH_WAIT` would hold up a request, and that a late shrink would count as refused, was only read in the code.
 
 **Cause.** Each caller had its own rule, and most took the first answer as final. A shrink that had timed out counted as refused. Requests inherited the user's defaults, and a question of `ferry watch` had no deadline.
 
