@@ -234,6 +234,7 @@ soak: everything
 .PHONY: many-drains
 many-drains: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_stuck_group.py tests/system/test_many_drains.py \
+		tests/system/test_random_waves.py \
 		--drained-jobs 300 --timeout 3600 --basetemp /dev/shm/ferry-many-drains --dist load \
 		--tx "$$((2 * $$(nproc)))*popen//python=$(CURDIR)/tests/system/with-own-pids" $(MANY_DRAINS)
 

@@ -16,9 +16,10 @@ It demands that every closed gate has an owner, that none opens for a parted gro
 |---|---|
 | Bring the group together, and only then send SIGTERM | It is the only one that is right for a handler which needs its mates' new files. The whole job would have to wait for up to one copy of a node, since a handler may use collectives. That needs a new step at the root, and cannot serve a failed rank or Slurm's own signal. Not built |
 | Open only a whole group, and report the held handlers of a parted one | The restart files are still lost |
-| **Open the gates on both nodes, and let the return merge** | Chosen. Each rank can write its own restart file. Two halves that write one file leave both versions |
+| Open the gates on both nodes, and let the return merge | Built first. A second tester (a model) had all ranks write `restart.tmp`, which rank 0 renamed over the last checkpoint. The new one had a hole, the old one was gone, and no conflict showed |
+| **Open a whole group. In a parted one, let opens, locks and exits pass, and go on holding renames and removals** | Chosen. Each rank can write its own restart file, and two halves that write one file leave both versions. A rank that renames its file is held there, so the old checkpoint keeps the name |
 
-The gates also open if the job ends because the other half has died. A test had demanded that the survivor's held call is never made. It now demands that it is not made before the job's end.
+That also holds if the job ends because the other half has died. A test had demanded that the survivor's held call is never made. It now demands that it is not made before the job's end.
 
 ## Both ways in turn
 

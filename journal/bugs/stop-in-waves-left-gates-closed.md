@@ -6,6 +6,6 @@
 
 **The cause.** For the job's end the drain dropped its record of the parting, and opened no gate. The destination did not know of that event at all. The simulator never ended a job during an order.
 
-**The fix.** The job's end is an event of [the parting](../the-parting.md), which both nodes run, and it opens the gates in every state. The two halves of a parted group then do not see each other's new files; that entry says why the group is not brought together first.
+**The fix.** The job's end is an event of [the parting](../the-parting.md), which both nodes run, and it opens the gates in every state. In a parted group they still hold renames and removals, since the two halves do not see each other's new files. That entry says why the group is not brought together first.
 
-**The tests** are `waves/stop-in-first-wave`, `waves/stop-between-waves` and `Parted.OpensItsGatesOnceAtTheJobsEndInEveryState`. The simulator stops jobs whose gates are closed.
+**The tests** are `waves/stop-in-first-wave`, `waves/stop-between-waves`, `audit/stop-in-waves-publishes-half-a-checkpoint` and `Parted.OpensItsGatesOnceAtTheJobsEndInEveryState`. The simulator stops jobs whose gates are closed.

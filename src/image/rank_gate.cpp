@@ -64,6 +64,12 @@ Result<> check_gates_keep_up(std::span<const Gate* const> group, std::uint64_t y
       "same");
 }
 
+// After a stop, the gate looks again at each call that it has held.
+Result<> ease_gate(Process& rank) {
+  gate_of(rank).ease();
+  return while_stopped(rank, [](const auto&) { return Result<>(); });
+}
+
 Result<> open_gate(Process& rank) {
   Gate& gate = gate_of(rank);
   if (!gate.is_closed()) return {};

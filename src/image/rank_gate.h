@@ -19,4 +19,6 @@ Result<> check_gates_keep_up(std::span<const Gate* const> group, std::uint64_t y
 // If the rank cannot be stopped, all its calls pass from now on, and the caller should try again.
 Result<> open_gate(Process& rank);
 
+Result<> ease_gate(Process& rank);  // as in Gate
+
 }  // namespace ferry::image

@@ -68,7 +68,7 @@ BUGS = [
     ("a rank freezes while another of its drain still replays", "src/protocol/drain/task.cpp",
      "{ return move.replaying; }", "{ return false; }"),
     ("the job's end leaves the gates closed", "src/protocol/drain/parting.cpp",
-     "void Parting::on_job_end() {\n  end(false);", "void Parting::on_job_end() {\n  state_ = State::over;"),
+     "actions_.emplace_back(OpenGate{false, is_parted});", "std::ignore = is_parted;"),
     ("a destination opens its gates for half a group", "src/protocol/drain/parting.cpp",
      "all_of(group_, stays_here)", "any_of(group_, stays_here)"),
     ("two snapshots of one drain share the link", "src/protocol/drain/planner.cpp",

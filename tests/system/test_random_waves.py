@@ -161,5 +161,4 @@ def test_no_job_hangs_and_every_name_has_what_was_last_synced(ferry, namespaces,
     job.check_files()
     lines = {"drains in waves": ": wave 1, ranks", "calls held": "the gate holds", "ways back": "have left come back",
              "turns forward": "try again to follow"}
-    for name, line in lines.items():
-        record_property(name, job.mates.log().count(line))
+    record_property("tally", {name: job.mates.log().count(line) for name, line in lines.items()})

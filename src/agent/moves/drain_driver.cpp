@@ -285,7 +285,14 @@ void DrainDriver::act(const drain::CloseGate& close) {
 }
 
 void DrainDriver::act(drain::OpenGate open) {
-  move_context_.partings.end(gated_);
+  move_context_.partings.end(gated_, open.is_still_parted);
+  if (open.is_still_parted) {
+    move_context_.tree.record(
+        Note{Note::Kind::parted,
+             "the job ends while waves have parted this node's ranks, so they "
+             "can write local files, but cannot rename or remove any",
+             true});
+  }
   if (!open.is_copy_needless) return;
   move_context_.context.store_log->note({needless_copy_});
   move_context_.on_copy_given_up(needless_copy_.copy);

@@ -95,6 +95,15 @@ void Gates::open(Rank rank) {
       });
 }
 
+void Gates::ease(Rank rank) {
+  if (!is_closed(rank)) return;
+  run(
+      rank, [process = ranks_.process(rank)] { return image::ease_gate(*process); },
+      [rank](const Result<>& eased) {
+        if (!eased) log_warning("rank {} may stay held: {}", rank, eased.error().message);
+      });
+}
+
 bool Gates::is_closed(Rank rank) const {
   const auto process = ranks_.process(rank);
   return process && image::gate_of(*process).is_closed();

@@ -24,6 +24,7 @@ class Gates {
 
   // A call that has waited is then made. A rank that is frozen is opened when it thaws.
   void open(Rank rank);
+  void ease(Rank rank);  // likewise, for the calls of image::may_pass_eased_gate()
 
   bool is_closed(Rank rank) const;
   bool is_holding(Rank rank) const;  // one of its threads waits at the gate

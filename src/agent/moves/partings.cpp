@@ -32,10 +32,10 @@ void Partings::begin(const std::vector<Rank>& group,
   files->part(std::move(members), std::move(view));
 }
 
-void Partings::end(const std::vector<Rank>& group) {
+void Partings::end(const std::vector<Rank>& group, bool is_still_parted) {
   for (const Rank rank : group) {
     departures_.erase(rank);
-    gates_.open(rank);
+    is_still_parted ? gates_.ease(rank) : gates_.open(rank);
   }
 }
 
@@ -85,11 +85,11 @@ void Partings::advance(Arrival& arrival) {
   Parting& parting = arrival.parting;
   if (has_job_ended_) parting.on_job_end();
   parting.advance(view_of(parting.group()), Clock::now());
-  const auto open = [&](OpenGate) {
+  const auto open = [&](OpenGate order) {
     const std::vector group(parting.group().begin(), parting.group().end());
     log_info("ranks {}: {}, and its gates open", compress_ranges(group),
              has_job_ended_ ? "the group's job is ending" : "the group is whole");
-    for (const Rank rank : group) gates_.open(rank);
+    for (const Rank rank : group) order.is_still_parted ? gates_.ease(rank) : gates_.open(rank);
   };
   const auto report = [this](Parting::ReportHold hold) {
     context_.mesh.send(hold.to, net::Topic::recall, RecallMessage(GateHeld{}));

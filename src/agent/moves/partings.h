@@ -22,7 +22,7 @@ class Partings {
 
   // At the source. The gates of the group are closed, and `files` have been sent ahead.
   void begin(const std::vector<Rank>& group, const std::shared_ptr<image::LocalFiles>& files);
-  void end(const std::vector<Rank>& group);
+  void end(const std::vector<Rank>& group, bool is_still_parted = false);
   std::shared_ptr<image::LocalFiles> files_of(Rank rank) const;  // null unless it has begun
   std::shared_ptr<const image::local::LeftView> left_view_of(Rank rank) const;  // likewise
 

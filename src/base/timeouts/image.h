@@ -81,7 +81,7 @@ constexpr Duration digest_cache_age_min = 2s;
 constexpr Duration default_attribute_cache = 60s;
 // Added to a mount's own value, so that its cache has surely expired.
 constexpr Duration attribute_cache_margin = 1s;
-// How long a move waits until the files that it has sent are on its source's disk too.
+// How long a first wave waits until the files that it has sent are on its source's disk too.
 constexpr Duration originals_sync = 3s;
 // How long a sync may make no progress before ferry gives it up, and between looks at its progress.
 constexpr Duration sync_stall = 15s;

@@ -290,17 +290,6 @@ Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) co
   return errors.check(files_, accepted);
 }
 
-std::vector<Fd> FileTable::open_written(
-    const std::function<bool(const std::string&)>& is_wanted) const {
-  std::vector<Fd> opened;
-  for (FileIndex index = 0; index < files_.size(); ++index) {
-    const File& file = files_[index];
-    if (!file.written || file.kind != FileKind::named || !is_wanted(file.path)) continue;
-    if (Result<Fd> source = open_source(index, O_RDONLY)) opened.push_back(std::move(*source));
-  }
-  return opened;
-}
-
 Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted,
                          const AcceptedLosses& accepted) const {
   for (const FileIndex index : wanted) {

@@ -81,9 +81,6 @@ class FileTable {
   // Syncs the files on file servers that the process has open for writing, and finds failed writes.
   Result<> sync(WriteErrors& errors, const AcceptedLosses& accepted) const;
 
-  // Those that the process writes and `is_wanted` picks by their paths, if they can be opened.
-  std::vector<Fd> open_written(const std::function<bool(const std::string&)>& is_wanted) const;
-
   // The contents of the files that the destination has asked for.
   Result<> send(Stream& stream, const std::vector<FileIndex>& wanted,
                 const AcceptedLosses& accepted) const;

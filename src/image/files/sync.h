@@ -26,9 +26,6 @@ class WriteBehind {
 // The host reaches the file at `source`. An error calls it `name`.
 Result<> sync_file(const std::string& source, const std::string& name);
 
-// Up to here, to sync each file is quicker than to wait for all that others have written.
-constexpr std::size_t separate_syncs_max = 256;
-
 // These files and their names, by the host's paths. Some may be gone.
 Result<> sync_files(const std::set<std::string>& paths);
 

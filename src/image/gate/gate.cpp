@@ -70,7 +70,7 @@ void Gate::close(GatePlaces places, const ClockOffsets& clocks) {
   CallGate::of_this_thread() = std::make_unique<CallGate>(
       [this, places](const SystemCall& call) {
         if (call.number == SYS_sched_yield) ++yields_;
-        if (may_pass_gate(call, places)) return true;
+        if ((is_eased_ && may_pass_eased_gate(call)) || may_pass_gate(call, places)) return true;
         note_hold(fmt::format("thread {} before system call {}", call.thread, call.number));
         return false;
       },

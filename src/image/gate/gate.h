@@ -32,6 +32,7 @@ class Gate {
   // On the tracer's thread, while all the rank's threads are stopped.
   void close(GatePlaces places, const ClockOffsets& clocks);
   void open();
+  void ease() { is_eased_ = true; }  // for good; see may_pass_eased_gate()
 
  private:
   mutable std::mutex mutex_;
@@ -40,6 +41,7 @@ class Gate {
   bool is_holding_ = false;
   std::atomic<std::uint64_t> yields_ = 0;
   std::function<void()> on_hold_;
+  std::atomic<bool> is_eased_ = false;
   bool is_lent_ = false;
   std::unique_ptr<Tracer> tracer_;  // whose end kills the rank
 };

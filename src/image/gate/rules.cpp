@@ -56,6 +56,11 @@ constexpr auto plain_commands = std::to_array<int>({
     F_GET_SEALS, F_GETPIPE_SZ});
 constexpr auto plain_requests = std::to_array<std::uint32_t>({
     TCGETS, TIOCGWINSZ, FIONREAD, FIONBIO, FIOCLEX, FIONCLEX, TIOCOUTQ});
+
+constexpr auto calls_that_save_state = std::to_array<std::uint64_t>({
+    SYS_open, SYS_openat, SYS_creat, SYS_mkdir, SYS_mkdirat, SYS_stat, SYS_lstat, SYS_newfstatat,
+    SYS_statx, SYS_statfs, SYS_access, SYS_faccessat, SYS_faccessat2, SYS_readlink, SYS_readlinkat,
+    SYS_getdents64, SYS_fchmod, SYS_fcntl, SYS_flock, SYS_ioctl, SYS_exit, SYS_exit_group});
 // clang-format on
 
 template <class T>
@@ -75,6 +80,10 @@ bool is_device_or_memfd(const std::string& name) {
 }
 
 }  // namespace
+
+bool may_pass_eased_gate(const SystemCall& call) {
+  return std::ranges::count(calls_that_save_state, call.number) > 0;
+}
 
 bool may_pass_gate(const SystemCall& call, const GatePlaces& places) {
   const auto& [thread, number, arguments] = call;

@@ -7,6 +7,7 @@
 
 #include "base/hang_watch.h"
 #include "base/log.h"
+#include "base/timeouts/image.h"
 #include "image/files/nameless.h"
 #include "image/files/noted.h"
 #include "image/files/notes.h"
@@ -17,6 +18,7 @@
 #include "image/local/guarded.h"
 #include "image/local/mounted_directories.h"
 #include "image/local/neighbours.h"
+#include "image/local/originals_sync.h"
 #include "image/local/outside_mappers.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
@@ -50,7 +52,6 @@ struct Source {
   Ledger sent_ledger;  // as the destination has it
   // `sender` and `sent_ledger` before the last wave, if that has changed them.
   std::optional<std::pair<TreeSender, Ledger>> before_wave;
-  std::map<std::string, Status> unsynced;  // files that were sent, by their paths
 };
 
 // Whether a name has come or gone at the top since that time. Other users and the agent do that in
@@ -423,7 +424,6 @@ struct Departure::State {
   std::stop_source cut;
   bool leaves_ranks_running = false;  // in the last pass
   std::uint32_t later_waves = 0;      // the destination has got so many, or one less
-  SyncPatience patience;
   MountedDirectories mounted;
   std::vector<std::string> neighbours;    // see neighbours.h
   std::set<std::string> services;         // those of them that stay, here or earlier
@@ -775,27 +775,14 @@ struct Departure::State {
   }
 
   // A store that all its ranks leave at once does not go home.
-  bool keeps_originals(const Source& source) const {
-    return source.stored == nullptr || leaves_ranks_running;
-  }
-
-  // A file that a rank writes is left to that rank's capture, or to a pass after its close.
-  // `writers` of a freeze know no descriptors, since to list those of a large node takes long.
-  void sync_closed_originals(const Writers& writers, bool is_in_freeze) {
-    std::vector<OriginalsSync> syncs;
-    for (Source& source : sources->all) {
-      if (!keeps_originals(source) || is_in_memory(source.top.get())) continue;
-      for (const auto& [path, status] : source.sender->sent_files()) source.unsynced[path] = status;
-      std::vector<std::string> closed;
-      std::erase_if(source.unsynced, [&](const auto& file) {
-        if (writers.may_write(file.second)) return false;
-        closed.push_back(file.first);
-        return true;
-      });
-      syncs.push_back(sync_originals(source.top.get(), std::move(closed), is_in_freeze));
+  std::set<std::string> roots_with_originals() const {
+    std::set<std::string> roots;
+    for (const Source& source : sources->all) {
+      if (source.stored != nullptr && !leaves_ranks_running) continue;
+      if (source.sender && source.sender->sent_bytes() > 0)
+        roots.insert(source.stored != nullptr ? source.stored->tree() : source.rules.root);
     }
-    patience.renew();
-    for (const OriginalsSync& sync : syncs) patience.wait_for(sync, cut.get_token());
+    return roots;
   }
 
   Result<> send_root_again(Stream& stream, Source& source, const WaveFiles& files) {
@@ -890,7 +877,6 @@ struct Departure::State {
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
-    sync_closed_originals(writers, is_last);
     if (is_last || trees.empty()) return {};
     // The destination's mount may have been silent at first, or lie behind a symbolic link.
     const std::vector<std::string> served =
@@ -1035,7 +1021,9 @@ Result<> Departure::capture(Stream& stream, std::span<const int> pids) {
 
 Result<> Departure::capture_for_first_wave(Stream& stream, std::span<const int> pids) {
   state_->leaves_ranks_running = true;
-  return capture(stream, pids);
+  FERRY_TRY(capture(stream, pids));
+  local::sync_originals(state_->roots_with_originals()).wait_for(timeouts::originals_sync);
+  return {};
 }
 
 Result<> Departure::send_again(Stream& stream, const WaveFiles& files) {
@@ -1050,17 +1038,12 @@ Result<> Departure::send_again(Stream& stream, const WaveFiles& files) {
   }
   state.later_waves = arrived + 1;
   for (Source& source : state.sources->all) FERRY_TRY(state.send_root_again(stream, source, files));
-  state.sync_closed_originals(Writers(), true);
+  sync_originals();
   return {};
 }
 
-bool Departure::keeps_original_of(const std::string& path) const {
-  const Source* const source = carries(path) ? state_->sources->source_of(path) : nullptr;
-  return source != nullptr && state_->keeps_originals(*source);
-}
-
-void Departure::wait_for(const OriginalsSync& sync) const {
-  state_->patience.wait_for(sync, state_->cut.get_token());
+void Departure::sync_originals() const {
+  if (state_->sources) local::sync_originals(state_->roots_with_originals());
 }
 
 std::vector<std::string> Departure::roots() const {

@@ -10,7 +10,6 @@
 #include "image/files/file.h"
 #include "image/files/file_id.h"
 #include "image/local/disks.h"
-#include "image/local/originals_sync.h"
 #include "image/local/parted.h"
 #include "image/local/store.h"
 
@@ -75,9 +74,9 @@ class Departure {
   Result<> capture_for_first_wave(Stream& stream, std::span<const int> pids);
   Result<> send_again(Stream& stream, const WaveFiles& files);
 
-  // After capture(), from any thread. The passes leave the files that a rank writes to that rank.
-  bool keeps_original_of(const std::string& path) const;  // which must then be synced
-  void wait_for(const OriginalsSync& sync) const;
+  // After capture(), once the move has committed; see originals_sync.h. It does not block. A wave
+  // does this by itself, since its commit leaves the job on this node too.
+  void sync_originals() const;
 
   // After a pass. These ask no disk, and any thread may call them between passes.
   std::vector<std::string> roots() const;  // that travel; empty if the hosts share every disk

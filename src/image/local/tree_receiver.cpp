@@ -15,6 +15,9 @@
 namespace ferry::image::local {
 namespace {
 
+// Up to here, to sync each file is quicker than to wait for all that others have written.
+constexpr std::size_t separate_syncs_max = 256;
+
 Result<Fd> make_directory(int parent, const char* name, const std::string& shown) {
   if (mkdirat(parent, name, S_IRWXU) != 0 || fchmodat(parent, name, S_IRWXU, 0) != 0)
     return fail_errno("cannot make a directory in {}", shown);

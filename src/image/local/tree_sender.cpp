@@ -425,7 +425,6 @@ class TreeSender::Pass {
     sent.attributes_digest = state_of({}, metadata, 0).attributes_digest;
     if (S_ISREG(work.status.mode)) {
       FERRY_TRY(out_.put(step::Open{path, !work.has_copy, work.status.size, metadata.flags}));
-      sender_.sent_files_[path] = work.status;
       FERRY_TRY(send_contents(file.get(), shown(path), work, sent.blocks));
       sent.shows_changes &= !cut_.stop_requested();
     } else if (!work.has_copy) {
@@ -536,7 +535,6 @@ TreeSender::TreeSender(int top, Options options)
 
 Result<> TreeSender::send(Stream& stream, Tree tree, const Writers& writers, std::stop_token cut) {
   ++passes_;
-  sent_files_.clear();
   FERRY_TRY(Pass(*this, stream, tree, writers, std::move(cut)).run());
   tree_ = std::move(tree);
   index_directories();

@@ -42,8 +42,6 @@ class TreeSender {
 
   TreeSender duplicate_state() const;  // with which to go on if the receiver drops the next pass
 
-  // The regular files of which the last pass has sent anything, by their paths.
-  const std::map<std::string, Status>& sent_files() const { return sent_files_; }
   bool has_sent(const std::string& path) const;
   std::vector<Version> sent_versions() const;  // of all that the receiver has
   Ledger news_of_last_pass(const Ledger& before) const { return before.news_from(came_, gone_); }
@@ -82,7 +80,6 @@ class TreeSender {
   const std::set<FileId>* only_ = nullptr;  // within send_again()
   std::vector<Version> came_;               // in the last pass
   std::vector<Version> gone_;
-  std::map<std::string, Status> sent_files_;
   int top_;
   Options options_;
   bool has_true_times_;

@@ -123,11 +123,7 @@ class FilesSource : public SourcePart {
     FileList& list = rank().image->files;
     FERRY_TRY(sync_file_systems_of(list));
     FERRY_TRY(rank().files->sync(rank().process.write_errors, rank().process.accepted));
-    if (rank().local_files) {
-      FERRY_TRY(mark_carried(list.files));
-      originals_ = local::sync_originals(rank().files->open_written(
-          std::bind_front(&local::Departure::keeps_original_of, &rank().local_files->departure())));
-    }
+    if (rank().local_files) FERRY_TRY(mark_carried(list.files));
     return encode(list);
   }
 
@@ -140,10 +136,7 @@ class FilesSource : public SourcePart {
     return rank().files->send(stream, request_.wanted, rank().process.accepted);
   }
 
-  Result<> confirm() override {
-    if (rank().local_files) rank().local_files->departure().wait_for(originals_);
-    return rank().files->check_unchanged(request_);
-  }
+  Result<> confirm() override { return rank().files->check_unchanged(request_); }
 
  private:
   Result<> add_working_directory(Inspection& found, InspectedProcess& process) {
@@ -208,7 +201,6 @@ class FilesSource : public SourcePart {
   ListingWatch listings_;
   PassingState listing_;
   FileRequest request_;
-  local::OriginalsSync originals_;
 };
 
 class FilesDestination : public DestinationPart {

@@ -89,7 +89,7 @@ class LocalFiles {
 
   // After capture().
   bool carries(const std::string& path) const;
-  const local::Departure& departure() const { return departure_; }
+  void sync_originals() const { departure_.sync_originals(); }  // after the commit; does not block
 
  private:
   Result<> capture_first_wave(Stream& stream);

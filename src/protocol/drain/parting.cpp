@@ -41,7 +41,9 @@ Parting Parting::at_destination(NodeId self, NodeId source, std::set<Rank> group
 
 // A rank may be in its commit, so the copy of the files may be needed.
 void Parting::on_job_end() {
-  end(false);
+  const bool is_parted = state_ == State::waiting || !ahead_.empty();
+  if (std::exchange(is_gated_, false)) actions_.emplace_back(OpenGate{false, is_parted});
+  state_ = State::over;
 }
 
 void Parting::on_held() {

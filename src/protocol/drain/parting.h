@@ -29,6 +29,7 @@ namespace ferry::protocol::drain {
 
 struct OpenGate {                 // for all the group's ranks on this node
   bool is_copy_needless = false;  // no rank has stayed at the destination, or exited there
+  bool is_still_parted = false;   // so they open only as far as ranks need to save their state
 };
 struct SendRecall {  // repeated until on_recall_ended()
   NodeId to = 0;

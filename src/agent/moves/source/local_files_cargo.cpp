@@ -82,6 +82,8 @@ StorePtr LocalFilesCargo::on_departed(Rank rank) {
   LocalStores& stores = transfer_.node.stores;
   const bool has_copy = transfer_.machine.finding(rank).needs_local_files;
   if (has_copy && !files_->is_returning()) note_copy(home::StoreStage::live);
+  if (has_copy && !files_->is_parted() && !std::exchange(has_synced_, true))
+    files_->sync_originals();
   return stores.on_departed(rank, has_copy ? exited_ : stores.exited_with(store_));
 }
 

@@ -32,6 +32,7 @@ class LocalFilesCargo final : public GroupCargo {
   std::set<Rank> exited_;  // before the latest pass began
   std::set<Rank> resumed_;
   std::optional<protocol::home::StoreStage> noted_;
+  bool has_synced_ = false;
 };
 
 }  // namespace ferry::agent

@@ -7,6 +7,7 @@
 namespace ferry::protocol::drain {
 namespace {
 
+using testing::AllOf;
 using testing::Contains;
 using testing::ElementsAre;
 using testing::Field;
@@ -59,7 +60,9 @@ TEST_F(Parted, OpensItsGatesOnceAtTheJobsEndInEveryState) {
     parting.on_job_end();
     EXPECT_EQ(parting.state(), over);
     EXPECT_THAT(take<OpenGate>(),
-                ElementsAre(Field(&OpenGate::is_copy_needless, state == reporting)));
+                ElementsAre(AllOf(
+                    Field(&OpenGate::is_copy_needless, state == reporting),
+                    Field(&OpenGate::is_still_parted, state >= parted && state < reporting))));
   }
 }
 
@@ -73,7 +76,7 @@ TEST_F(Parted, OpensAtTheDestinationOnlyForAWholeGroupOrTheJobsEnd) {
   EXPECT_THAT(take<OpenGate>(), IsEmpty());
   Parting stopped = parting;
   stopped.on_job_end();
-  EXPECT_TRUE(std::holds_alternative<OpenGate>(stopped.take_actions().at(0)));
+  EXPECT_TRUE(std::get<OpenGate>(stopped.take_actions().at(0)).is_still_parted);
   view.leaving.clear();
   advance();
   EXPECT_THAT(take<OpenGate>(), SizeIs(1));

@@ -841,7 +841,7 @@ class FullNode : public Drain {
                                .needs_local_files = have_own_disks};
     }
     advance();
-    if (have_own_disks && !spec.independent_ranks) return !take<CloseGate>().empty();
+    if (have_own_disks) return !take<CloseGate>().empty();
     EXPECT_THAT(take<CloseGate>(), IsEmpty());
     return std::ranges::count(take<SteerMove>(), SteerMove::Kind::release, &SteerMove::kind) > 0;
   }
