@@ -242,6 +242,8 @@ def test_no_held_call_is_made_before_the_jobs_end_and_no_rank_stays_when_an_agen
     mates.hosts.holds.release("source.flush")
     assert mates.job.wait().status == 125
     wait_until(lambda: not mates.hosts.guests(), "all but the agents to end")
+    assert not mates.hosts.shell("host0", "find . -name read -o -name socket")
+    assert not mates.hosts.shell("host1", "find . -name read -o -name socket -o -name note")
     if "note" in mates.hosts.shell("host0", "ls").split():
         ended = re.search(r"(\S+) host0\S* warning: drain: the job is ending", mates.log())[1]
         made = float(mates.hosts.shell("host0", "stat -c %.3Y note"))
@@ -252,11 +254,12 @@ SAVE_AT_SIGTERM = """
 import signal
 def save(*_):
     with open(f"restart.{rank}", "w") as restart: restart.write("saved")
+    os.rename(f"restart.{rank}", "renamed") if rank % 2 else os.remove(f"restart.{rank}")
     time.sleep(9)
 signal.signal(signal.SIGTERM, save)"""
 
 
-def test_ranks_on_both_nodes_save_their_state_when_the_job_is_stopped(ferry, namespaces):
+def test_after_a_stop_the_ranks_of_both_nodes_write_files_but_rename_and_remove_none(ferry, namespaces):
     mates = Mates(ferry, program="in_step.py")
     mates.run_in_all(SAVE_AT_SIGTERM + "\nprint('waits', flush=True); time.sleep(999)")
     mates.job.wait_for_output("waits", RANKS)

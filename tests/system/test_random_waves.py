@@ -21,7 +21,9 @@ OPEN_RESTART = """
 import glob, pwd, signal, socket, subprocess, tempfile, threading
 restart = os.open(f"restart.{rank}", os.O_RDWR | os.O_CREAT)
 signal.signal(signal.SIGTERM, lambda *_: None)"""
-SAVE = "os.pwrite(restart, b'{letter}' * {size}, 0); os.fsync(restart); os.fsync(log.fileno()); print('saved', flush=True)"
+SAVE = """
+os.pwrite(restart, b"{letter}" * {size}, 0); os.fsync(restart); os.fsync(log.fileno())
+print("saved", flush=True)"""
 CALLS = [
     "os.stat('log.0')",
     "glob.glob('log.*')",
@@ -80,7 +82,8 @@ class RandomJob:
             self.has_script = True
             self.ferry.execute("sh", "-ec", self.choose.choice(SCRIPTS), inside=self.hosts.network.inside(source)).ok()
         if self.choose.random() < 0.3:
-            self.hosts.shell(destination, f"fallocate -l $(($(df -k --output=avail . | tail -1) - 600))K {FILLER}")
+            room = int(self.hosts.shell(destination, "df -k --output=avail .").split()[-1])
+            self.hosts.shell(destination, f"fallocate -l {room - 600}K {FILLER}")
         if self.choose.random() < 0.5:
             self.mates.run_in_all(self.choose.choice(CALLS))
 
@@ -149,7 +152,8 @@ class RandomJob:
         for rank in range(RANKS):
             assert self.hosts.shell("host0", f"cat restart.{rank}") == self.letter * RESTART_BYTES
             names = self.hosts.shell("host0", f"find . -name 'log.{rank}*' ! -path '*/.ferry-*'").split()
-            logs = [self.hosts.shell("host0", f"cat {name}") for name in (names if self.has_script else [f"log.{rank}"])]
+            names = names if self.has_script else [f"log.{rank}"]
+            logs = [self.hosts.shell("host0", f"cat {name}") for name in names]
             assert synced in [log.split()[: len(synced)] for log in logs]
 
 

@@ -18,7 +18,6 @@ class Writers {
   explicit Writers(std::span<const int> ancestors, bool are_frozen = false);
 
   bool is_mapped(const Status& status) const { return mapped_.contains(status.id.inode); }
-  bool may_write(const Status& status) const { return is_mapped(status) || is_open(status); }
   bool is_open(const Status& status) const { return open_.contains(status.id.inode); }
   // Exclusively, as HDF5 does until the file is complete.
   bool is_locked(const Status& status) const { return locked_.contains(status.id.inode); }

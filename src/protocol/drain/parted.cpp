@@ -68,6 +68,7 @@ void DrainTask::forget_refusals() {
 // The other node has put these moves into the job's history.
 void DrainTask::note_return(std::vector<move::Outcome> outcomes) {
   std::ranges::move(outcomes, std::back_inserter(outcomes_));
+  if (has_new_notice_) forget_refusals();
   for (auto& [rank, attempts] : attempts_) {
     if (parting_->is_ahead(rank)) attempts = {};
     attempts.stalls = attempts.backoffs = 0;

@@ -65,7 +65,7 @@ void Parting::on_left(Rank rank, Epoch epoch_there) {
 }
 
 void Parting::on_notice() {
-  if (state_ == State::recalling && is_gated_ && !has_signalled_) state_ = State::turning_forward;
+  if (state_ == State::recalling && !has_signalled_) state_ = State::turning_forward;
 }
 
 // The ranks cannot write their state behind the gate, and the others cannot follow in time.

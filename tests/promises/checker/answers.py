@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from .base import Checks, attempts, is_spread, is_way_back, named_nodes, option
+from .base import Checks, attempts, is_spread, is_way_back, named_nodes, option, ordered_attempts
 
 NUMBER = (int, float)
 NODE = {"name": str, "state": str, "pid": int, "ranks": list}
@@ -169,7 +169,7 @@ class Answers(Checks):
         if targets := option(order, "--to"):
             tried = {move["to"] for move in order["answer"]["moves"]}
             self.hold(17, tried <= {"", *targets.split(",")}, f"{what} tried {tried}")
-        for source in {move["from"] for move in attempts(order)} if option(order, "--bandwidth") else []:
+        for source in {move["from"] for move in ordered_attempts(order)} if option(order, "--bandwidth") else []:
             sent = sum(move["bytes"] for move in attempts(order) if move["from"] == source)
             allowed = float(option(order, "--bandwidth")[:-4]) * 1e6 * (order["end"] - order["time"]) + (1 << 20)
             self.hold(18, sent <= allowed, f"{what} sent {sent} bytes from {source}")

@@ -23,9 +23,13 @@ def named_nodes(command):
 
 
 def attempts(command):
-    """Without the ways back after a wave, which follow none of the command's options."""
     answer = command["answer"] or {}
-    return [move for move in answer.get("moves", []) + answer.get("turned_down", []) if not is_way_back(move)]
+    return answer.get("moves", []) + answer.get("turned_down", [])
+
+
+def ordered_attempts(command: dict) -> list[dict]:
+    """Without the ways back after a wave, which follow none of the command's options and enter a closed node."""
+    return [move for move in attempts(command) if not is_way_back(move)]
 
 
 def logged_at(line):

@@ -2,7 +2,7 @@
 
 import re
 
-from .base import NEVER, Checks, attempts, is_spread, logged_at, named_nodes, option
+from .base import NEVER, Checks, attempts, is_spread, logged_at, named_nodes, option, ordered_attempts
 
 MOST_DELAY = 20  # seconds, for a move that has been called off to end
 
@@ -57,7 +57,7 @@ class Clauses(Checks):
     def check_placed_ranks(self):
         for order in self.orders:
             alone = order["words"][0] == "move" or self.plan["scenario"] == "settlers"
-            for move in attempts(order) if option(order, "--to") and alone else []:
+            for move in ordered_attempts(order) if option(order, "--to") and alone else []:
                 if move["outcome"] == "committed":
                     following = self.commits[move["rank"]].get(move["epoch"] + 1, [])
                     holds = not any(map(is_spread, following))

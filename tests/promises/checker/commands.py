@@ -3,7 +3,7 @@
 import re
 from collections import Counter
 
-from .base import Checks, attempts, named_nodes, option
+from .base import Checks, attempts, named_nodes, option, ordered_attempts
 
 MOVE_FIELDS = {
     "rank",
@@ -54,7 +54,7 @@ class Commands(Checks):
 
     def hold_options(self, order, alone):
         what, seconds, to = self.describe(order), order["end"] - order["time"], option(order, "--to")
-        committed = [move for move in attempts(order) if move["outcome"] == "committed"]
+        committed = [move for move in ordered_attempts(order) if move["outcome"] == "committed"]
         if "--dry-run" in order["words"]:
             return self.hold(16, not committed, f"{what} moved a rank")
         if to and (alone or order["words"][0] == "move"):

@@ -2,7 +2,7 @@
 
 from recorder.driver import PATIENCE
 
-from .base import NEVER, Checks, attempts, is_spread, named_nodes
+from .base import NEVER, Checks, attempts, is_spread, named_nodes, ordered_attempts
 
 
 class Nodes(Checks):
@@ -68,7 +68,7 @@ class Nodes(Checks):
         for drain in self.record.commands("drain"):
             if not drain.get("owned") or not attempts(drain) and drain["status"]:
                 continue
-            for node in named_nodes(drain) if drain["status"] == 0 else {move["from"] for move in attempts(drain)}:
+            for node in named_nodes(drain) if drain["status"] == 0 else {move["from"] for move in ordered_attempts(drain)}:
                 until = min(
                     [
                         self.reopened(node, drain["time"]),
@@ -83,7 +83,7 @@ class Nodes(Checks):
                     if drain["end"] < order["time"] and order["end"] < until:
                         self.hold(
                             14,
-                            not any(m["to"] == node and m["outcome"] == "committed" for m in attempts(order)),
+                            not any(m["to"] == node and m["outcome"] == "committed" for m in ordered_attempts(order)),
                             f"{self.describe(order)} moved a rank to {node}, which was closed",
                         )
 

@@ -39,7 +39,10 @@ class Waves(Checks):
                 holds = len(ends) == homes.count(home) and len(set(ends.values())) == 1
                 self.hold(141, holds, f"{self.describe(order)} left the group of {home} on {ends}")
         for start, end in self.partings if self.complete else []:
-            is_cut_short = any(crash["time"] < start + 60 for crash in self.crashes) and self.end < start + 60
+            commits = [m for m in self.history if m.get("outcome") == "committed" and m["method"] == "waves"]
+            first = min(commits, key=lambda move: abs(move["time"] - start), default={})
+            crashes = [crash for crash in self.crashes if crash["node"] in (first.get("from"), first.get("to"))]
+            is_cut_short = any(start < crash["time"] < start + 60 for crash in crashes)
             self.hold(141, end < self.launcher["end"] or is_cut_short, f"a group stayed parted {self.at(start)}")
 
     def check_diaries(self) -> None:
