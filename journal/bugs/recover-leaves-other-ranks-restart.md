@@ -6,6 +6,8 @@
 
 **Fix.** While the store is kept for a silent node, a holder on which other ranks began keeps the names of its own files. A file that equals the one that left still gives way, since it is input that was staged on both, and a script that goes on there needs the output. To undo the renames at the return would have left the wrong file in place until then, and could have changed names under a later job.
 
-**Test.** `tools/recover-leaves-other-ranks-restart`, and `Home.ANodeWithItsOwnPlaceGivesUpOnlyCommonInput`.
+The first form kept every file that differed from the one that left. A second tester showed that a rank which had rewritten common input before its drain then never got the name, even after `--gone`. Nothing records such a file's first version, so it gives way as before, and the holder's own stays as `NAME.before-ferry-ID`.
+
+**Test.** `tools/recover-leaves-other-ranks-restart`, `tools/staged-input-hides-gone-nodes-restart`, and `Home.ANodeWithItsOwnPlaceGivesUpOnlyCommonInput`.
 
 **Found by.** An independent tester (a model).

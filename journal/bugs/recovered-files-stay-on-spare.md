@@ -9,3 +9,5 @@
 **Test.** `tools/recovered-files-stay-on-spare`, and `Home.AnHeirLosesOnlySpentNamesThatAreUnchanged`.
 
 **Found by.** An independent tester (a model).
+
+A second tester found that the first form also removed an empty directory which the user had made, since a name in it had changed its time. A directory now counts only if it was made during that job (`tools/heir-loses-users-directory`).

@@ -121,7 +121,8 @@ void note_spent_names(const std::string& prefix, const SurveyedRoot& root) {
     if (!here) continue;
     if (here->modified > *settled) return;
     if (here->changed >= record.started &&
-        (is_directory(&own) || (here->size == own.size && here->modified == own.modified)))
+        (is_directory(&own) ? here->born >= record.started
+                            : here->size == own.size && here->modified == own.modified))
       spent[path] = *here;
   }
   const std::string file = history_path(prefix, "", record.root);

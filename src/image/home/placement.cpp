@@ -34,7 +34,7 @@ bool is_output(const Planning& planning, const FileState& after, const Slot& slo
 // Ranks that were parted after a move have outdated duplicates of each other's files, so the
 // later of two copies' versions goes first. On a foreign node, the job's output goes before what
 // was there when the job began, such as staged input. It never goes before the output of that
-// node's own ranks, and where those will run again it replaces only input that both nodes had.
+// node's own ranks, and where those will run again it replaces only what both may have had.
 bool takes_name(const Planning& planning, const std::string& path, const Slot& slot,
                 const FileState& here) {
   const Circumstances& given = planning.given;
@@ -48,8 +48,10 @@ bool takes_name(const Planning& planning, const std::string& path, const Slot& s
   if (is_heirs_input(planning, slot, after) &&
       (given.was_lent || here.modified <= after.modified || planning.is_in_work_directory(path)))
     return true;
-  if (given.has_own_place && here.changed < given.job_started && !is_version(here, slot.before))
-    return false;
+  const bool may_be_common_input =
+      slot.before != nullptr &&
+      (is_version(here, slot.before) || slot.before->modified >= given.job_started);
+  if (given.has_own_place && here.changed < given.job_started && !may_be_common_input) return false;
   return is_output(planning, after, slot) &&
          (is_stale(planning, slot, after) ||
           (!is_directory(&here) && here.owner == after.owner && here.changed < given.job_started));
