@@ -1,5 +1,5 @@
 # MUST NOT HARM: in a container whose seccomp filter refuses kcmp, as Podman's default does, a rank runs with `>log 2>&1`. After a move its two streams overwrite each other.
-# Promises R3, R13 and R198: `ferry check` passes, the drain exits 0 with no warning, and so does the job.
+# `ferry check` passes, the drain exits 0 with no warning, and so does the job.
 # Cause: is_same_description() in src/image/descriptors/inspect.cpp takes a failed kcmp for "another description", so each descriptor gets its own offset.
 build without-kcmp.c; mv program without-kcmp; build
 LAUNCH_UNDER=(./without-kcmp)

@@ -1,6 +1,6 @@
 # A script archives each NetCDF-4 file once nccopy can read it, which HDF5's lock forbids until the model has closed it. After a drain it archives an unfinished month, with status 0.
 # Rule (MUST MOVE): the archive has all days of the month, as without a drain.
-# Promises R68 ("never half of it") and R86. Neither early-copies.md nor locks.md says that a locked file is copied without its lock.
+# A script never sees half of a file. Neither early-copies.md nor locks.md says that a locked file is copied without its lock.
 # Cause: EarlySender::add_changed_files() in src/image/home/early_sender.cpp offers a file on which a rank holds an exclusive lock.
 need nccopy; need nc-config
 CASES=$HERE/cases/files

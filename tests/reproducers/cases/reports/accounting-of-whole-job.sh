@@ -1,5 +1,5 @@
 # NO DRAIN: a workflow tool polls `sacct -j ID`. Under `ferry sbatch` even a script without a launch showed RESIZING.
-# Rule: such a job has one line, as under sbatch, which is the control run. A job that was split has its state in the last. Promise R137.
+# Rule: such a job has one line, as under sbatch, which is the control run. A job that was split has its state in the last.
 # Cause: the job shrank before its script began. Slurm records each size, so accounting-says-resizing cannot pass once it has.
 . "$CASES/../reports/accounting.bash"
 start_site 2
