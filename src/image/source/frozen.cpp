@@ -111,17 +111,20 @@ Result<PendingSignals> Frozen::late_signals(const Image& image) {
 }
 
 // Timers keep running. A timer that expires between the two reads would be seen twice or not at
-// all. So the result counts only if the same signals are pending before and after.
+// all. So the result counts only if the same signals are pending before and after. Those that
+// processes send do not matter, since late_signals() passes them on.
 Result<> Frozen::capture_timers_and_signals(Image& image) {
   constexpr int attempts_max = 100;
+  const auto count_unsent = [](const PendingSignals& queue) {
+    return queue.size() - sent_since({}, queue).size();
+  };
   for (int attempt = 0; attempt < attempts_max; ++attempt) {
     const auto queues = FERRY_TRY(read_signal_queues());
     const FirstExpiries expired = FERRY_TRY(find_first_expiries(tracee_, host_ids(), queues));
     image.timers = FERRY_TRY(capture_timers(tracee_, expired));
     image.frozen_at = now();
     const auto later = FERRY_TRY(read_signal_queues());
-    if (!std::ranges::equal(queues, later, {}, &PendingSignals::size, &PendingSignals::size))
-      continue;
+    if (!std::ranges::equal(queues, later, {}, count_unsent, count_unsent)) continue;
     for (std::size_t i = 0; i < image.threads.size(); ++i)
       image.threads[i].pending_signals = without_signals_of(expired, queues[i]);
     image.pending_signals = without_signals_of(expired, queues.back());

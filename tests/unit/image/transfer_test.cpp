@@ -2,6 +2,8 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <thread>
+
 #include "image/file_ids/guest_state.h"
 #include "image/proc.h"
 #include "image/threads/trampoline.h"
@@ -181,6 +183,20 @@ collections.deque(iter(time.monotonic, None), 0))");
     kill(pid, SIGCONT);
     await_in_status(pid, "(running)");
   }
+}
+
+TEST(Transfer, ProcessIsFrozenWhileAnotherKeepsQueueingSignals) {
+  Hosted hosted = python(R"(
+import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGRTMIN + 2])
+ready(); input())");
+  const auto send = [pid = hosted.process->pid()] { return sigqueue(pid, SIGRTMIN + 2, {}); };
+  for (int backlog = 0; backlog < 3000; ++backlog) ASSERT_EQ(send(), 0);
+  const std::jthread sender([&](const std::stop_token& stop) {
+    while (!stop.stop_requested() && send() == 0) std::this_thread::sleep_for(2ms);
+  });
+  Checkpointer checkpointer(*hosted.process);
+  EXPECT_TRUE(checkpointer.freeze());
 }
 
 TEST(Transfer, MovedProcessHasTheCapabilitiesThatItHad) {
