@@ -2,12 +2,12 @@
 
 This bug is open.
 
-**Symptom.** In one whole test run, at a load of 100 on 32 CPUs, `waves/signals-change-order-at-gate` stood in a freeze for over a minute, with no line in the log. Its sender queued 300 real-time signals a second for each rank. Eight repeats on a quieter machine passed.
+**Symptom.** If each rank is sent thousands of real-time signals a second, a drain in waves stands in a freeze for over 90 s. It was found in tracing [a milder stream](steady-signals-prolong-freeze.md), whose cause is fixed.
 
-**Cause.** With a sender that pauses 0.2 ms in place of 10 ms it happened at once, and a debugger showed the tracer in `capture_pending_signals`. Behind the gate each signal costs a stop and several reads of `/proc`, so a starved agent passes them on more slowly than they come.
-`PTRACE_PEEKSIGINFO` then walks the queue from its head for each entry, and the capture reads until the queue ends, while the sender keeps adding to it. The first guess, a livelock in the stop itself, was wrong.
+**Cause.** A debugger showed the tracer in `capture_pending_signals`. Behind the gate each signal costs a stop and several reads of `/proc`, so the agent passes them on more slowly than they come.
+`PTRACE_PEEKSIGINFO` then walks the queue from its head for each entry, and the capture reads until the queue ends, while the sender keeps adding to it.
 
-**What was done.** No fix was tried. That case is about the order of signals, so its sender now adds three only when the rank has taken the last ones. `waves/signal-flood-stalls-waves` has the flood, and is expected to fail.
-A fix would take the signals off the queue through the stub, which costs constant time for each, or refuse a move whose queue is long.
+**What was done.** No fix was tried. One would take the signals off the queue through the stub, in constant time for each.
+On a starved machine a far slower sender can build such a queue. `waves/signals-change-order-at-gate` is about the order of signals, so its sender now adds three only when the rank has taken the last ones. `waves/signal-flood-stalls-waves` has the flood, and is expected to fail.
 
-**Found by.** The test run, in a case of an independent tester (a model).
+**Found by.** A whole run of the tests, in a case of an independent tester (a model).

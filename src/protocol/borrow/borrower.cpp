@@ -146,7 +146,9 @@ void Borrower::review(NodeId node, std::span<const NodeId> role, Views views, bo
   // A new root may know nothing of a node that has left before its time.
   const bool has_left = view.report.cordon == Cordon::drained &&
                         (crowded || !keeps_drained_ || !machine.allocation.empty());
-  const bool is_spent = !is_in_use(view) && (has_left || has_other(is_in_use));
+  // A node counts as drained before it has handed over its duties and answered its order.
+  const bool is_handing_over = view.in_touch && view.report.drain_under_way;
+  const bool is_spent = !is_in_use(view) && !is_handing_over && (has_left || has_other(is_in_use));
   const bool is_passed_over = has_other(
       [](const NodeView& other) { return other.in_touch && other.report.awaits_machine; });
   const bool is_needless = takes_ranks(view) && view.report.ranks.empty() &&

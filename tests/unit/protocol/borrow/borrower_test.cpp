@@ -102,6 +102,15 @@ TEST_F(BorrowerTest, ARelievedNodeIsGivenBackUnlessItIsNeeded) {
   EXPECT_EQ(watch<GiveBack>(9).size(), 1);
 }
 
+TEST_F(BorrowerTest, ANodeIsGivenBackOnlyOnceItsDrainHasEnded) {
+  change_machine(2, "x", "b");
+  drain(1, 2);
+  views[1].report.drain_under_way = true;
+  EXPECT_TRUE(watch<GiveBack>(9).empty());
+  views[1].report.drain_under_way = false;
+  EXPECT_EQ(watch<GiveBack>(9).size(), 1);
+}
+
 TEST_F(BorrowerTest, CrowdedRanksStillGetAMachineInTheirOwnPlace) {
   drain(1, 0);
   change_machine(1, "", "b");
