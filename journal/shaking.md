@@ -33,3 +33,22 @@ At 0.4.0, on a new machine with Linux 7.3, the tests of up to 8 CPU seconds ran 
 | 15 | The trial's own set-up, which had no network and only a part of the build | None |
 
 No rare failure showed, so one run of each short test is too little to find one. Of the tests that compute more, 140 on memory, files and moves ran starved but without delays, and passed. The other 400 or so are not yet shaken.
+
+## Whole runs
+
+Each run of all stages since shaking began has a line here.
+
+| Commit | Machine | Outcome |
+|---|---|---|
+| 13e04573 | 32 cores, with all stages side by side and beside other work, at a load of 40 to 125 | Failed. This line was written when about 40% of `jobs` had run |
+
+Its failures up to then:
+
+| Test | Cause |
+|---|---|
+| `Transfer.PausedProcessStaysPausedAfterAnAbort` | [An old, rare fault of ferry](bugs/paused-in-the-clock-never-freezes.md) |
+| `waves/signals-change-order-at-gate` | [Another](bugs/steady-signals-prolong-freeze.md) |
+| `test_one_command_drains_every_node_that_it_knows` | Another: the watch gave a node back before it had answered its drain |
+| Lint, one unit test of waves, and two new cases | Changes that had just been merged |
+
+Nearly all of that time under 35% of the CPUs were idle, so the queues mostly had their least room. Their most room has not yet been tried on 32 quiet cores.
