@@ -84,6 +84,7 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
                     spec.nodes[self].allocation.empty() &&
                     scheduler::own_allocation() != spec.agents.allocation;
   job.was_lent = spec.rejoin_config.borrows && spec.nodes[self].generation() > 0;
+  job.serves_script = job.was_lent && !spec.nodes[self].allocation.empty();
   job.directories = directories_of(spec);
   // A loss of power may have brought back what an aborted move had removed. The search clears that.
   if (!from_launch && spec.agents.launcher != protocol::Launcher::stand_in) {
@@ -226,7 +227,8 @@ image::home::Tenure Service::tenure_of(JobId job) const {
           .ranks_left = known.from_launch ? known.ranks_left : Duration(),
           .work_directories = known.directories,
           .has_own_place = std::ranges::count(known.first_nodes, known.self) > 0,
-          .was_lent = !known.from_launch && known.was_lent};
+          .was_lent = !known.from_launch && known.was_lent,
+          .serves_script = !known.from_launch && known.serves_script};
 }
 
 void Service::note_risk(JobId id, bool is_at_risk) {

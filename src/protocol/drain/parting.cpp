@@ -41,7 +41,9 @@ Parting Parting::at_destination(NodeId self, NodeId source, std::set<Rank> group
 
 // A rank may be in its commit, so the copy of the files may be needed.
 void Parting::on_job_end() {
-  end(false);
+  const bool is_parted = state_ == State::waiting || !ahead_.empty();
+  if (std::exchange(is_gated_, false)) actions_.emplace_back(OpenGate{false, is_parted});
+  state_ = State::over;
 }
 
 void Parting::on_held() {
@@ -63,7 +65,7 @@ void Parting::on_left(Rank rank, Epoch epoch_there) {
 }
 
 void Parting::on_notice() {
-  if (state_ == State::recalling && is_gated_ && !has_signalled_) state_ = State::turning_forward;
+  if (state_ == State::recalling && !has_signalled_) state_ = State::turning_forward;
 }
 
 // The ranks cannot write their state behind the gate, and the others cannot follow in time.
