@@ -11,3 +11,4 @@
 **Found by.** An independent tester (a model).
 
 A second tester found that the first form also removed an empty directory which the user had made, since a name in it had changed its time. A directory now counts only if it was made during that job (`tools/heir-loses-users-directory`).
+It also overlooked a later run that had only added files at the top of the root, and then took that run's input away. The root's own time now counts too, so after any change there nothing is removed (`tools/heir-loses-files-of-live-place`).

@@ -3,6 +3,8 @@
 // docs/reference/file-servers.md.
 #pragma once
 
+#include <set>
+
 #include "net/loop.h"
 #include "protocol/history/event.h"
 #include "protocol/job_spec.h"

@@ -117,10 +117,10 @@ void note_spent_names(const std::string& prefix, const SurveyedRoot& root) {
   };
   FileStates spent;
   for (const auto& [path, own] : root.versions.after) {
-    const std::optional<FileState> here = path == "." ? std::nullopt : look_at(path);
+    const std::optional<FileState> here = look_at(path);
     if (!here) continue;
     if (here->modified > *settled) return;
-    if (here->changed >= record.started &&
+    if (path != "." && here->changed >= record.started &&
         (is_directory(&own) ? here->born >= record.started
                             : here->size == own.size && here->modified == own.modified))
       spent[path] = *here;
