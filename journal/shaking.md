@@ -40,15 +40,15 @@ Each run of all stages since shaking began has a line here.
 
 | Commit | Machine | Outcome |
 |---|---|---|
-| 13e04573 | 32 cores, with all stages side by side and beside other work, at a load of 40 to 125 | Failed. This line was written when about 40% of `jobs` had run |
+| 13e04573 | 32 cores, with all stages side by side and beside other work, at a load of 40 to 125 | Failed. `jobs` took 34 minutes, and 5 of its 4,408 tests failed |
 
-Its failures up to then:
+Its failures:
 
 | Test | Cause |
 |---|---|
 | `Transfer.PausedProcessStaysPausedAfterAnAbort` | [An old, rare fault of ferry](bugs/paused-in-the-clock-never-freezes.md) |
 | `waves/signals-change-order-at-gate` | [Another](bugs/steady-signals-prolong-freeze.md) |
-| `test_one_command_drains_every_node_that_it_knows` | Another: the watch gave a node back before it had answered its drain |
-| Lint, one unit test of waves, and two new cases | Changes that had just been merged |
+| `test_one_command_drains_every_node_that_it_knows` | [Another](bugs/given-back-before-drain-ends.md) |
+| Lint, one unit test of waves, two new cases, and the list of the Makefile's checks | Changes that had just been merged |
 
 Nearly all of that time under 35% of the CPUs were idle, so the queues mostly had their least room. Their most room has not yet been tried on 32 quiet cores.

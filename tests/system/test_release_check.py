@@ -169,5 +169,6 @@ def test_every_check_of_the_makefile_is_a_step():
     targets = set(re.findall(r"^([a-z-]+):", (SOURCE / "Makefile").read_text(), re.MULTILINE))
     steps = tomllib.loads((SOURCE / "scripts/release-steps.toml").read_text())
     on_another_machine = "gpu-trials"  # the release check needs no GPU
-    left_out = targets - {*steps, on_another_machine, *no_checks.split(), *within_test.split()}
+    repeats_chosen_tests = "shake"
+    left_out = targets - {*steps, on_another_machine, repeats_chosen_tests, *no_checks.split(), *within_test.split()}
     assert [target for target in left_out if not target.endswith("-short")] == []
