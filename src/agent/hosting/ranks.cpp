@@ -20,6 +20,7 @@
 #include "base/timeouts/job.h"
 #include "image/group_memory/group_memory.h"
 #include "image/proc.h"
+#include "image/rank_gate.h"
 
 namespace ferry::agent {
 namespace {
@@ -270,13 +271,25 @@ void Ranks::end_all(Duration grace) {
 void Ranks::terminate_all(Duration grace) {
   if (is_in_grace())
     return next_signal_.at(grace_ends_at_, [this, grace] { terminate_all(grace); });
+  // SIGCONT stops all threads of a traced process, and any of them may then take the SIGTERM.
+  std::vector<std::weak_ptr<image::Process>> gated;
   for (const auto& [rank, hosted] : hosted_) {
     hosted->terminated = true;
     if (!hosted->process) continue;
     if (!hosted->is_spared()) hosted->process->send_signal(SIGTERM);
-    hosted->process->send_signal(SIGCONT);
+    if (image::gate_of(*hosted->process).is_closed()) {
+      gated.push_back(hosted->process);
+    } else {
+      hosted->process->send_signal(SIGCONT);
+    }
   }
-  next_signal_.after(grace, [this] { kill_all(); });
+  if (gated.empty()) return next_signal_.after(grace, [this] { kill_all(); });
+  next_signal_.after(grace / 2, [this, gated, grace] {
+    for (const auto& each : gated) {
+      if (const auto process = each.lock()) process->send_signal(SIGCONT);
+    }
+    next_signal_.after(grace / 2, [this] { kill_all(); });
+  });
 }
 
 void Ranks::kill_all() {
