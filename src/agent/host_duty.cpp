@@ -12,6 +12,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "image/descriptors/socket_state.h"
+#include "image/proc.h"
 #include "net/unix_socket_owner.h"
 
 namespace ferry::agent {
@@ -33,6 +34,14 @@ std::string as_in_mark(const std::string& reason) {
 
 std::string prefix_of_socket(const std::string& reason) {
   return fmt::format("{}{:x}-", prefix_of_sockets(), std::hash<std::string>()(as_in_mark(reason)));
+}
+
+// A child has copies of its parent's descriptors until it executes its program.
+bool is_own_mark(const ProcessMark& mark) {
+  const std::string status = image::read_proc(mark.pid, "status").value_or("");
+  const auto parent = static_cast<int>(image::leading_number(image::value_after(status, "PPid")));
+  const auto line_of = [](int pid) { return image::read_proc(pid, "cmdline").value_or(""); };
+  return mark.pid == getpid() || (parent == getpid() && line_of(mark.pid) == line_of(parent));
 }
 
 void add_unreadable_duties(const std::vector<std::string>& known, std::vector<FoundDuty>& duties) {
@@ -77,7 +86,7 @@ Result<std::vector<FoundDuty>> find_host_duties(const std::vector<std::string>& 
   std::vector<std::string> known = ignored;
   for (const ProcessMark& mark : FERRY_TRY(find_process_marks(prefix))) {
     const std::string& reason = known.emplace_back(mark.name.substr(prefix.size()));
-    if (mark.pid != getpid() && std::ranges::count(ignored, reason, as_in_mark) == 0)
+    if (!is_own_mark(mark) && std::ranges::count(ignored, reason, as_in_mark) == 0)
       duties.push_back({mark.user, reason});
   }
   add_unreadable_duties(known, duties);
