@@ -41,8 +41,9 @@ Each run of all stages since shaking began has a line here.
 | Commit | Machine | Outcome |
 |---|---|---|
 | 13e04573 | 32 cores, with all stages side by side and beside other work, at a load of 40 to 125 | Failed. `jobs` took 34 minutes, and 5 of its 4,408 tests failed |
+| a852895c | 32 quiet cores | Failed, and was stopped. The sanitizers had lost their directory, and five cases failed in [an overload at the start](test-queues.md#what-went-wrong), one through [a fault of ferry](bugs/own-child-keeps-node-on.md) |
 
-Its failures:
+The failures of the first:
 
 | Test | Cause |
 |---|---|
@@ -51,4 +52,4 @@ Its failures:
 | `test_one_command_drains_every_node_that_it_knows` | [Another](bugs/given-back-before-drain-ends.md) |
 | Lint, one unit test of waves, two new cases, and the list of the Makefile's checks | Changes that had just been merged |
 
-Nearly all of that time under 35% of the CPUs were idle, so the queues mostly had their least room. Their most room has not yet been tried on 32 quiet cores.
+In that run, nearly all the time under 35% of the CPUs were idle, so the queues mostly had their least room.

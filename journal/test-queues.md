@@ -53,8 +53,8 @@ And a limit that is safe in a burst wastes the machine at other times: 17,000 CP
 | **The idle time of the run's own CPUs, over the last half second** | Chosen. It counts every lane, and a CPU that waits for the disk counts as busy |
 | A control group of equal weight for each test | Not tried. A spinning rank would then yield only to its own test, and the tests with most ranks would get least for each |
 
-Each queue now has a least and a most room: 0.5 and 1.0 places for each CPU, and loads of 0.2 and 0.45. It grows beyond the least only while 35% of the CPUs are idle. The least room keeps a run going beside other work.
-The cases that need ten idle CPUs run after all others, three at once on 32 CPUs. The second lane has ended by then.
+Each queue now has a least and a most room: 0.5 and 0.75 places for each CPU, and loads of 0.2 and 0.3. It grows beyond the least only while 35% of the CPUs are idle. The least room keeps a run going beside other work.
+The cases that need idle CPUs run after all others: three at once on 32 CPUs if they need ten. The second lane has ended by then.
 
 ## A file system for each test
 
@@ -69,6 +69,9 @@ The whole checkout is instead bound at another path while the tests run. The pro
 
 ## What went wrong
 
+- **A most room of 1.0 and 0.45 let in too many at the start,** before the idle time had fallen. The load passed 100, and five of the first fifty tests failed. The most room is now the former fixed one.
+- **Cases of waves all took the machine's first and last four CPUs.** Thirteen with four spinning ranks each then shared them, and took 57 to 203 s. Their CPU time ends with their own namespaces of pids, so the queues took them for waiting tests. They now take four CPUs at random, and say that they need four.
+- **A test's own `/tmp` hid the directory for the sanitizers' reports.** Each process then made it anew, two of them collided, and a report would have been lost. It is in the build's directory now.
 - **Equal pids collide.** The first version gave each test its own pids, mounts and IPC, and the host's `/dev/shm`. Some 20 reference runs under plain `mpirun` then died of SIGSEGV or hung. Every `mpirun` had pid 4 or so, and so the same job id and the same names for its segments. Each test now has its own `/dev/shm`.
 - **A namespace needs an init that reaps.** Otherwise the CPU time of detached agents is not counted, and their zombies look alive. A test is therefore the child of a small init, and `make` is that init for a whole stage.
 - **pytest-timeout set its timer in the parent,** which a fork does not inherit. It now times only the test's function.

@@ -17,8 +17,8 @@ from .paths import BUILD, SOURCE
 # A test that keeps less than this much of a CPU busy mostly waits for a timeout.
 WAITING_LOAD_MAX = 0.25
 # A queue's least and most room, for each CPU. The loads are means, and so leave room for bursts.
-WAITING_PLACES = 0.5, 1.0
-BUSY_LOAD = 0.2, 0.45
+WAITING_PLACES = 0.5, 0.75
+BUSY_LOAD = 0.2, 0.3
 # A queue grows beyond its least room only while this share of the CPUs is idle, whoever uses the rest.
 IDLE_SHARE_MIN = 0.35
 # A test needs most CPU as it begins, so no two begin together.

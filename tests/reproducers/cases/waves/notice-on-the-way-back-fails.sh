@@ -2,6 +2,7 @@
 # MUST MOVE: a node is empty in time if a plain copy fits the notice. The nodes share their disks, so there is no gate.
 # Cause: Parting::on_notice() turns only a gated group forward, and the order that joins the drain inherits its old refusal.
 # Control: the same notice just after the first drain has ended.
+# CPUS: 4
 need_mpi4py
 need tc
 cat >program.py <<'END'

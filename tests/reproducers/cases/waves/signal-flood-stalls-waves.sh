@@ -1,6 +1,7 @@
 # Another process queues real-time signals faster than the gate passes them on, and the freeze never ends.
 # MUST MOVE. Cause: the kernel walks the whole queue for each signal that the capture reads, and more keep coming.
 # Control: the same drain with one commit.
+# CPUS: 4
 PYTHONPATH=$CASES python3 - <<'END'
 from site_of_machines import *
 

@@ -1,6 +1,7 @@
 # Another process queues numbered real-time signals to the ranks during a drain in waves, and the gate changed their order.
 # MUST NOT HARM. Promise: a thread takes the signals that the gate has put off each once and in order.
 # Control: the same drain with one commit.
+# CPUS: 4
 PYTHONPATH=$CASES python3 - <<'END'
 from site_of_machines import *
 
