@@ -381,6 +381,7 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   if (early.versions) rest = std::move(early.versions);
   describe_early_copies(early, versions, circumstances);
   const bool shares_carried = is_successor && !address.news_prefix.empty() && !versions.is_file;
+  const Fd turn = shares_carried && address.take_turn ? address.take_turn(record.root) : Fd();
   const auto carried =
       shares_carried ? read_carried_root(address.news_prefix, record, address.tenure.serves_script)
                      : std::nullopt;

@@ -48,6 +48,8 @@ class Recipient {
     std::function<std::vector<std::string>()> find_others_settled_prefixes;
     std::function<bool(const std::string& root, const FileStates&)> clashes_with_running_job;
     std::string spent_prefix;  // see heirs.h
+    // Blocks. No other job delivers that root to this successor while the result is open.
+    std::function<Fd(const std::string& root)> take_turn;
     bool keeps_store = false;  // for a silent first node, after take() has given the names here
   };
   using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable
