@@ -79,6 +79,26 @@ def test_what_ferry_cannot_carry_gets_one_clear_error(ferry, command, words):
     assert re.search(words, complaint)
 
 
+# As under ldd, the loader has mapped the MPI's library as its program, and nothing that is preloaded. It stays so
+# while it opens its auditor, which is a named pipe.
+LIST_LIBRARIES = """
+import os, subprocess, time
+os.mkfifo("auditor")
+loader = subprocess.Popen("/lib64/ld-linux-x86-64.so.2 --audit ./auditor --list /usr/lib/x86_64-linux-gnu/libmpi.so.40".split(),
+                          stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+while "libmpi.so" not in (maps := open(f"/proc/{loader.pid}/maps").read()):
+    time.sleep(0.01)
+time.sleep(2)
+open("auditor", "w").close()
+print("libferry.so" in maps, b"libc.so" in loader.communicate()[0], loader.returncode)
+"""
+
+
+def test_a_wrapper_may_list_what_the_mpis_library_needs(ferry):
+    run = ferry.run("--local", 1, "-n", 1, "/usr/bin/python3", "-c", LIST_LIBRARIES)
+    assert (run.status, run.stdout) == (0, "False True 0\n"), run.stderr
+
+
 @pytest.mark.parametrize("mebibytes", [3, 2049])
 def test_an_accumulate_reaches_every_element(ferry, mebibytes):
     available_kibibytes = int(re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[1])

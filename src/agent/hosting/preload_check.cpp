@@ -10,13 +10,15 @@ namespace {
 
 using Strays = std::map<Rank, std::string>;
 
-// A preloaded library is mapped before any library that the program needs. The list of mappings is
-// cut short if the process ends during the read. The stack follows all libraries, so it shows that
-// the list is complete.
+// A preloaded library is mapped before any library that the program needs, such as the C library.
+// Only the program itself comes earlier, and under `ldd` that may be the MPI's library. The list of
+// mappings is cut short if the process ends during the read. The stack follows all libraries, so it
+// shows that the list is complete.
 bool has_mpi_without_ferry(int pid) {
   const std::string maps = image::read_proc(pid, "maps").value_or("");
   const auto has = [&](std::string_view name) { return maps.find(name) != maps.npos; };
-  return (has("/libmpi.so") || has("/libmpich")) && !has("/libferry.so") && has("[stack]");
+  return (has("/libmpi.so") || has("/libmpich")) && (has("/libc.so") || has("/libc-")) &&
+         !has("/libferry.so") && has("[stack]");
 }
 
 Strays find_stray(const PreloadCheck::Pids& pids) {
