@@ -36,6 +36,12 @@ std::string prefix_of_socket(const std::string& reason) {
   return fmt::format("{}{:x}-", prefix_of_sockets(), std::hash<std::string>()(as_in_mark(reason)));
 }
 
+// It is in the names of this process's sockets, since its own duty may begin during a search.
+const std::string& own_token() {
+  static const auto& token = *new std::string(fmt::format("{:x}.", random_number()));
+  return token;
+}
+
 // A child has copies of its parent's descriptors until it executes its program.
 bool is_own_mark(const ProcessMark& mark) {
   const std::string status = image::read_proc(mark.pid, "status").value_or("");
@@ -48,7 +54,9 @@ void add_unreadable_duties(const std::vector<std::string>& known, std::vector<Fo
   std::set<std::string> explained;
   for (const std::string& reason : known) explained.insert(prefix_of_socket(reason));
   for (const auto& [inode, name] : net::list_abstract_sockets(prefix_of_sockets())) {
-    if (explained.contains(name.substr(0, name.rfind('-') + 1))) continue;
+    const std::size_t end = name.rfind('-') + 1;
+    if (explained.contains(name.substr(0, end)) || name.substr(end).starts_with(own_token()))
+      continue;
     const std::optional<uid_t> user = net::find_unix_socket_owner(inode, name);
     if (user == getuid())
       duties.push_back(
@@ -66,9 +74,10 @@ std::uint64_t network_namespace_cookie() {
 
 void HostDuty::set(const std::string& reason) {
   if (std::exchange(reason_, reason) == reason) return;
-  socket_ = reason.empty() ? Fd()
-                           : net::bind_abstract_name(
-                                 fmt::format("{}{:x}", prefix_of_socket(reason), random_number()));
+  socket_ = reason.empty()
+                ? Fd()
+                : net::bind_abstract_name(fmt::format("{}{}{:x}", prefix_of_socket(reason),
+                                                      own_token(), random_number()));
   if (reason.empty()) return mark_.reset();
   const std::string name = (prefix_of_marks() + reason).substr(0, memfd_name_bytes_max);
   Fd mark(memfd_create(name.c_str(), MFD_CLOEXEC));

@@ -1,6 +1,7 @@
 #include "agent/process_marks.h"
 
 #include <filesystem>
+#include <set>
 
 #include "base/text.h"
 #include "image/proc.h"
@@ -21,16 +22,17 @@ std::optional<std::string> memfd_name_in(std::string_view link) {
   return std::string(link.substr(start.size(), link.size() - start.size() - end.size()));
 }
 
-std::optional<std::string> mark_of(int pid, std::string_view prefix) {
+std::set<std::string> marks_of(int pid, std::string_view prefix) {
+  std::set<std::string> names;
   std::error_code error;
   fs::directory_iterator entry(image::proc_path(pid, "fd"), error);
   for (std::size_t count = 0;
        !error && entry != fs::directory_iterator() && count < descriptors_searched_max;
        entry.increment(error), ++count) {
     auto name = memfd_name_in(image::read_link(entry->path()).value_or(""));
-    if (name && name->starts_with(prefix)) return name;
+    if (name && name->starts_with(prefix)) names.insert(*name);
   }
-  return std::nullopt;
+  return names;
 }
 
 // The owner of /proc/PID is not used, because any process can make that owner root.
@@ -49,9 +51,10 @@ Result<std::vector<ProcessMark>> find_process_marks(std::string_view prefix) {
   fs::directory_iterator entry("/proc", error);
   for (; !error && entry != fs::directory_iterator(); entry.increment(error)) {
     const auto pid = parse_number<int>(entry->path().filename().native());
-    const auto name = pid ? mark_of(*pid, prefix) : std::nullopt;
-    const auto user = name ? real_user_of(*pid) : std::nullopt;
-    if (user) marks.push_back({*pid, *user, *name});
+    if (!pid) continue;
+    for (const std::string& name : marks_of(*pid, prefix)) {
+      if (const auto user = real_user_of(*pid)) marks.push_back({*pid, *user, name});
+    }
   }
   if (error) return fail("cannot list /proc: {}", error.message());
   return marks;

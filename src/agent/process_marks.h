@@ -19,7 +19,7 @@ struct ProcessMark {
   std::string name;  // of the memfd
 };
 
-// For each process, the first whose name begins with the prefix.
+// Those whose names begin with the prefix.
 Result<std::vector<ProcessMark>> find_process_marks(std::string_view prefix);
 
 }  // namespace ferry::agent
