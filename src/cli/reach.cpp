@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
+#include "cli/command_line.h"
 #include "cli/other_release.h"
 #include "net/callee_state.h"
 #include "net/echo.h"
@@ -273,6 +274,13 @@ Result<Contact> find_job(const std::string& name, Instant limit, Instant hurry) 
   Contact contact = FERRY_TRY(choose_job(name, limit, hurry));
   FERRY_TRY(agent::switch_to_release(contact.release));
   return with_key(std::move(contact), limit);
+}
+
+int reject_usage(const std::string& job, const Error& error) {
+  if (std::ranges::any_of(contacts_named(job), is_of_other_release)) {
+    if (const Result<Contact> found = find_job(job); !found) say("{}", found.error().message);
+  }
+  return give_up(exit_bad_usage, error);
 }
 
 Result<Contact> with_key(Contact contact, Instant limit) {

@@ -19,6 +19,10 @@ using agent::Contact;
 // From `hurry` on, a job that has answered is taken without waiting for silent ones.
 Result<Contact> find_job(const std::string& name, Instant limit = never, Instant hurry = never);
 
+// Another release may take a line that this one finds wrong. So a job of that release gets the
+// command, and otherwise this says the error and returns the status.
+int reject_usage(const std::string& job, const Error& error);
+
 // Asks the job's agents for its key, if the contact has only a ticket.
 Result<Contact> with_key(Contact contact, Instant limit = never);
 

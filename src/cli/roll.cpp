@@ -261,7 +261,7 @@ Action declare_roll(Syntax& syntax) {
   options->declare_basics(syntax);
   return [options]() -> Result<int> {
     if (const Result<> usage = check_usage(*options); !usage)
-      return give_up(exit_bad_usage, usage.error());
+      return reject_usage(options->job, usage.error());
     const Instant began = Clock::now();
     const Result<int> status = run(*options, began);
     return status ? *status : print({{status.error().message}}, *options, began);

@@ -51,7 +51,7 @@ Result<int> watch(Contact& contact, const StatusArguments& options,
 }
 
 Result<int> show_status(const StatusArguments& options) {
-  if (options.own_jobs) return print_own_jobs();
+  if (options.own_jobs) return print_own_jobs(options.job);
   if (options.all && (options.here || options.watch || !options.job.empty()))
     return give_up(exit_bad_usage, {"--all takes no --job, --here or --watch"});
   if (options.all) return show_site_status(options.json);

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "agent/kept_release.h"
 #include "base/hostlist.h"
 #include "base/installation.h"
 #include "base/json.h"
@@ -15,6 +16,7 @@
 #include "base/timeouts/commands.h"
 #include "cli/command_line.h"
 #include "cli/host/host_orders.h"
+#include "cli/other_release.h"
 #include "cli/status/inquiry.h"
 #include "cli/status/status_format.h"
 #include "image/proc.h"
@@ -72,16 +74,38 @@ Json summarize_job(Contact contact) {
   return job;
 }
 
-Json own_jobs() {
+// Warnings may come before an answer's one line.
+Json parse_answer(const std::string& answer) {
+  return Json::parse(answer.substr(answer.rfind('\n') + 1));
+}
+
+// Null if that release cannot be run, or does not list the job.
+Json summarize_in_own_release(const Contact& contact) try {
+  const std::string id = agent::format_job_id(contact.credentials.job);
+  net::Loop loop;
+  const Result<std::string> answer = await<std::string>(loop, [&](auto done) {
+    return net::run_program(loop, {own_executable(), "status", "--own-jobs", "--job", id}, done);
+  });
+  for (const Json& job : parse_answer(answer.value_or("[]"))) {
+    if (job.at("id") == id) return job;
+  }
+  return {};
+} catch (const Json::exception&) {
+  return {};
+}
+
+Json own_jobs(const std::vector<Contact>& contacts) {
   Json jobs = Json::array();
-  for (const Contact& contact : agent::read_contacts()) {
-    if (Json job = summarize_job(with_key(contact).value_or(contact)); !job.is_null())
-      jobs.push_back(std::move(job));
+  for (const Contact& contact : contacts) {
+    Json job = is_of_other_release(contact) ? summarize_in_own_release(contact) : Json();
+    if (job.is_null()) job = summarize_job(with_key(contact).value_or(contact));
+    if (!job.is_null()) jobs.push_back(std::move(job));
   }
   return jobs;
 }
 
-using Homes = std::set<std::pair<uid_t, std::string>>;  // an empty one is ~/.ferry
+// With each user, a setting of FERRY_HOME or HOME. An empty one stands for the account's home.
+using Homes = std::set<std::pair<uid_t, std::string>>;
 
 // A launcher, an agent or a watch on this host shows its user's $FERRY_HOME.
 void add_homes_of_processes(Homes& homes) {
@@ -93,9 +117,11 @@ void add_homes_of_processes(Homes& homes) {
     const std::string variables = image::read_proc(pid, "environ").value_or("");
     std::string home;
     for (const std::string_view variable : split(variables, {"\0", 1})) {
-      if (variable.starts_with("FERRY_HOME=")) home = variable.substr(sizeof "FERRY_HOME");
-      if (variable.starts_with("HOME=") && home.empty())
-        home = fmt::format("{}/.ferry", variable.substr(sizeof "HOME"));
+      if (variable.starts_with("HOME=") && home.empty()) home = variable;
+      if (!variable.starts_with("FERRY_HOME=") || variable == "FERRY_HOME=") continue;
+      const std::filesystem::path base =
+          image::read_link(image::proc_path(pid, "cwd")).value_or("/");
+      home = "FERRY_HOME=" + (base / variable.substr(sizeof "FERRY_HOME")).string();
     }
     if (!status.empty())
       homes.emplace(image::leading_number(image::value_after(status, "Uid:")), home);
@@ -105,7 +131,7 @@ void add_homes_of_processes(Homes& homes) {
 // Without a terminal, so that the user cannot type into root's.
 std::vector<std::string> command_as(uid_t user, const std::string& home) {
   const passwd* const account = getpwuid(user);
-  const std::string usual = account != nullptr ? fmt::format("{}/.ferry", account->pw_dir) : "";
+  const std::string usual = fmt::format("HOME={}", account != nullptr ? account->pw_dir : "");
   return {"setsid",
           "--wait",
           "env",
@@ -116,7 +142,7 @@ std::vector<std::string> command_as(uid_t user, const std::string& home) {
           fmt::format("--regid={}", account != nullptr ? account->pw_gid : user),
           account != nullptr ? "--init-groups" : "--clear-groups",
           "env",
-          "FERRY_HOME=" + (home.empty() ? usual : home),
+          home.empty() ? usual : home,
           own_executable(),
           "status",
           "--own-jobs"};
@@ -189,10 +215,9 @@ class SiteJobs {
     }
   }
 
-  // Warnings may come before the answer's one line.
   void add_answer(uid_t user, const Result<std::string>& answer) {
     try {
-      if (answer) return add(user, Json::parse(answer->substr(answer->rfind('\n') + 1)));
+      if (answer) return add(user, parse_answer(*answer));
     } catch (const Json::exception&) {
       failures_.push_back(fmt::format("the jobs of {} gave no sound answer", name_of_user(user)));
       return;
@@ -240,14 +265,21 @@ class SiteJobs {
 
 }  // namespace
 
-Result<int> print_own_jobs() {
-  FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(to_line(own_jobs()))));
+Result<int> print_own_jobs(const std::string& only_id) {
+  std::vector<Contact> contacts = agent::read_contacts();
+  if (!only_id.empty()) {
+    std::erase_if(contacts, [&](const Contact& contact) {
+      return agent::format_job_id(contact.credentials.job) != only_id;
+    });
+    for (const Contact& contact : contacts) FERRY_TRY(agent::switch_to_release(contact.release));
+  }
+  FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(to_line(own_jobs(contacts)))));
   return 0;
 }
 
 Result<int> show_site_status(bool json) {
   SiteJobs jobs;
-  jobs.add(geteuid(), own_jobs());
+  jobs.add(geteuid(), own_jobs(agent::read_contacts()));
   if (geteuid() != 0) return jobs.print(json);
   const auto steps = scheduler::ask(scheduler::steps_of_all_users());
   if (!steps) jobs.add_failure("Slurm does not list its jobs: " + steps.error().message);

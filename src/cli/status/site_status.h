@@ -7,7 +7,8 @@ namespace ferry::cli {
 
 Result<int> show_site_status(bool json);
 
-// What a site's list has of this user's jobs in $FERRY_HOME, as JSON.
-Result<int> print_own_jobs();
+// What a site's list has of this user's jobs in $FERRY_HOME, as JSON. If an id is given, that
+// job's own release answers.
+Result<int> print_own_jobs(const std::string& only_id);
 
 }  // namespace ferry::cli
