@@ -196,6 +196,11 @@ std::optional<int> Kept::wait_status() const {
   return size == sizeof status ? status : SIGKILL;  // the death of the keeper kills the process
 }
 
+std::optional<int> Kept::status_of_exit() const {
+  const std::optional<int> status = wait_status();
+  return status && *status == W_EXITCODE(WEXITSTATUS(*status), 0) ? status : std::nullopt;
+}
+
 Result<> Kept::await_end() const {
   pollfd notice{socket(), POLLIN};
   const auto wait_ms = static_cast<int>(timeouts::keeper_notice / 1ms);

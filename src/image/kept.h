@@ -37,7 +37,8 @@ class Kept {
   const keeper::Started& started() const { return started_; }
   int socket() const { return socket_.get(); }
   std::optional<int> wait_status() const;
-  Result<> await_end() const;  // of a first process that is known to be ending
+  std::optional<int> status_of_exit() const;  // the same, unless the first process was killed
+  Result<> await_end() const;                 // of a first process that is known to be ending
   void ask(const keeper::Request& request) const;
   void guard(const keeper::GuardStore& store);  // until this is destroyed
 

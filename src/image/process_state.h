@@ -83,7 +83,7 @@ struct Process::State {
 
   // It must have an identity.
   Result<TreeMembers> list_tree() const {
-    return image::list_tree(kept->keeper_pid(), identity->pid, main_pid, kept->wait_status() == 0);
+    return image::list_tree(kept->keeper_pid(), identity->pid, main_pid, kept->status_of_exit());
   }
 };
 

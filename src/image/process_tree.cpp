@@ -118,7 +118,7 @@ Error TreeMember::explain(Error error) const {
 }
 
 Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32_t main_pid,
-                              bool first_has_succeeded) {
+                              std::optional<std::int32_t> first_exit) {
   TreeMembers members;
   std::map<int, std::int32_t> own_pids{{keeper_pid, TreeNode::keeper}};
   for (const int pid : with_descendants(keeper_pid)) {
@@ -127,9 +127,9 @@ Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32
     own_pids[pid] = node->pid;
     members.insert(node->pid == first_pid ? members.begin() : members.end(), {pid, *node});
   }
-  if (first_has_succeeded && !members.empty())
+  if (first_exit && !members.empty())
     members.insert(members.begin(),
-                   {.node = {.pid = first_pid, .group = first_pid, .wait_status = 0}});
+                   {.node = {.pid = first_pid, .group = first_pid, .wait_status = first_exit}});
   if (members.empty() || members.front().node.pid != first_pid)
     return fail("the process has ended");
   mark_main(members, main_pid);

@@ -63,9 +63,10 @@ struct TreeMember {
 using TreeMembers = std::vector<TreeMember>;
 
 // `first_pid` and `main_pid` are the rank's ids. If there is no such main process, the first one
-// that lives stands in. The list is exact only if no process runs.
+// that lives stands in. `first_exit` is the wait status of a first process that has exited. The
+// list is exact only if no process runs.
 Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32_t main_pid,
-                              bool first_has_succeeded);
+                              std::optional<std::int32_t> first_exit);
 
 // Whether the list has all that is in the keeper's pid namespace.
 Result<bool> is_complete(int keeper_pid, const TreeMembers& members);

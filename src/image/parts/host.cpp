@@ -15,7 +15,8 @@
 namespace ferry::image {
 namespace {
 
-Result<TreeNodes> lineage_of(const Inspection& found, std::int32_t first_pid) {
+Result<TreeNodes> lineage_of(const Inspection& found, const Process::State& rank) {
+  const std::int32_t first_pid = rank.identity->pid;
   TreeMembers lineage;
   for (const auto& [member, resources] : found.processes) {
     if (!member.is_main && (member.is_wrapper || member.node.pid == first_pid))
@@ -29,8 +30,9 @@ Result<TreeNodes> lineage_of(const Inspection& found, std::int32_t first_pid) {
           other_thread_with_child(lineage[i - 1].host_pid, lineage[i].host_pid);
   }
   if (nodes.front().pid != first_pid) {
-    nodes.insert(nodes.begin(),
-                 {.pid = first_pid, .wait_status = 0, .mmap_base = nodes.front().mmap_base});
+    nodes.insert(nodes.begin(), {.pid = first_pid,
+                                 .wait_status = rank.kept->status_of_exit().value_or(0),
+                                 .mmap_base = nodes.front().mmap_base});
   }
   return nodes;
 }
@@ -73,7 +75,7 @@ class HostSource : public SourcePart {
     host.read_only = rank().process.read_only;
     if (rank().local_files && !found.accepted.has(Loss::local_files))
       add_local_input(host.named, rank().local_files->declared(), FERRY_TRY(read_mounts(getpid())));
-    host.lineage = FERRY_TRY(lineage_of(found, rank().process.identity->pid));
+    host.lineage = FERRY_TRY(lineage_of(found, rank().process));
     for (const InspectedProcess& each : found.processes)
       FERRY_TRY(look_at_running(each.member,
                                 [&] { return add_limits(each.member.host_pid, host.limits); }));

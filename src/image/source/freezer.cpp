@@ -54,7 +54,8 @@ void Freezer::observe(std::span<const int> pids) {
 Result<> Freezer::begin_stop() {
   if (is_abandoned_) return fail("the move has been given up");
   FERRY_CHECK(!tracer_);
-  if (rank_.kept->wait_status().value_or(0) != 0) return fail("the process has ended");
+  if (rank_.kept->wait_status() && !rank_.kept->status_of_exit())
+    return fail("the process has ended");
   tracer_ = FERRY_TRY(gate_->lend_tracer());
   tree_.emplace(rank_);
   return {};
