@@ -31,6 +31,7 @@ struct Hierarchy {
   const char* limit;
   const char* usage;
   const char* peak;
+  const char* shared;
   std::array<const char*, 2> reclaimable;
 };
 
@@ -40,12 +41,14 @@ constexpr std::array<Hierarchy, 2> hierarchies = {{
      "/memory.max",
      "/memory.current",
      "/memory.peak",
+     "shmem",
      {"active_file", "inactive_file"}},
     {":memory:",
      "/sys/fs/cgroup/memory",
      "/memory.limit_in_bytes",
      "/memory.usage_in_bytes",
      "/memory.max_usage_in_bytes",
+     "total_shmem",
      {"total_active_file", "total_inactive_file"}},
 }};
 
@@ -137,6 +140,15 @@ std::uint64_t limited_group() {
     if (left_in_group(hierarchy, directory) != unlimited) stat(directory.c_str(), &status);
   });
   return status.st_ino;
+}
+
+std::uint64_t shared_bytes_of_limited_group() {
+  std::uint64_t bytes = 0;
+  for_each_group("", [&](const Hierarchy& hierarchy, const std::string& directory) {
+    if (read_number(directory + hierarchy.limit).value_or(unlimited) <= unlimited / 4)
+      bytes = read_number(directory + "/memory.stat", hierarchy.shared).value_or(0);
+  });
+  return bytes;
 }
 
 std::vector<OuterLimit> outer_limits() {

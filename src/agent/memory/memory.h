@@ -36,6 +36,9 @@ std::uint64_t read_fault_bytes(const std::string& root = "");
 // The inode of this process's innermost control group with a limit of memory. 0 if there is none.
 std::uint64_t limited_group();
 
+// What that group has in a tmpfs or as shared memory. 0 if there is none.
+std::uint64_t shared_bytes_of_limited_group();
+
 // The limits that other groups may share with that one: those above it, or its own if it is the
 // only. The outermost comes first, and the last stands for all below it too.
 struct OuterLimit {

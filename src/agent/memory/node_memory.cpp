@@ -86,6 +86,7 @@ void NodeMemory::lower_claim_soon() {
 }
 
 void NodeMemory::begin_order() {
+  look_at_passing_files();
   measure(std::mem_fn(&MemoryMeter::room_of_ranks), [this](const Result<std::uint64_t>& bytes) {
     room_ = {bytes ? random_number() : 0, bytes.value_or(0), capacity_bytes_of_node(is_polled()),
              pool_of_node(is_polled())};
@@ -147,7 +148,19 @@ void NodeMemory::schedule_sample(Duration last_cpu_time) {
                      [this] { sample(); });
 }
 
+// Slurm's polls do not count such files.
+void NodeMemory::look_at_passing_files() {
+  if (is_polled()) return;
+  worker_.run([peaks = live_peaks(), files = passing_files_] {
+    std::set<Rank> ranks;
+    for (const auto& [rank, peak] : peaks) ranks.insert(rank);
+    const std::uint64_t bytes = files->note(ranks, shared_bytes_of_limited_group());
+    for (const auto& [rank, peak] : peaks) peak->set_passing_files(bytes);
+  });
+}
+
 void NodeMemory::sample() {
+  look_at_passing_files();
   using Round = Result<std::pair<Sample, Duration>>;
   worker_.run(
       [peaks = live_peaks()] {

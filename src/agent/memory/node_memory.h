@@ -6,6 +6,7 @@
 
 #include "agent/hosting/ranks.h"
 #include "agent/memory/memory_meter.h"
+#include "agent/memory/passing_files.h"
 #include "net/worker.h"
 #include "protocol/move/memory_needs.h"
 
@@ -66,6 +67,7 @@ class NodeMemory {
   Peaks live_peaks();
   void schedule_sample(Duration last_cpu_time);
   void sample();
+  void look_at_passing_files();
   void publish_claim();
   void lower_claim_soon();
 
@@ -74,6 +76,7 @@ class NodeMemory {
   std::int64_t huge_pages_freed_at_start_;
   Peaks peaks_;
   Sample sample_;
+  std::shared_ptr<PassingFiles> passing_files_ = std::make_shared<PassingFiles>();  // the worker's
   protocol::move::SourceRoom room_;  // at the latest order
   std::shared_ptr<MemoryClaim> claim_;
   std::uint64_t arriving_bytes_ = 0;  // at their peaks

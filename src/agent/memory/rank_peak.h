@@ -52,6 +52,8 @@ class RankPeak {
   void begin_replay(std::uint64_t log_bytes) { is_replaying_ = true, log_bytes_ = log_bytes; }
   void end_replay() { is_replaying_ = false; }
 
+  void set_passing_files(std::uint64_t bytes) { passing_files_bytes_ = bytes; }
+
  private:
   struct Counters {
     struct Process {
@@ -81,7 +83,8 @@ class RankPeak {
   const std::weak_ptr<const image::GroupMemoryHoldings> group_memory_;
   const protocol::move::Peak earlier_;
   std::atomic<bool> is_replaying_ = false;
-  std::atomic<std::uint64_t> log_bytes_ = 0;  // until the first reading after the replay
+  std::atomic<std::uint64_t> passing_files_bytes_ = 0;  // see passing_files.h
+  std::atomic<std::uint64_t> log_bytes_ = 0;            // until the first reading after the replay
   std::mutex reading_mutex_;        // for the next six, and so that no reading replaces a newer one
   std::array<Counters, 2> latest_;  // the older comes first
   protocol::move::Peak here_;

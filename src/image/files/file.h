@@ -72,6 +72,7 @@ struct File {
   bool written = false;   // the process can write it
   bool executed = false;  // a program or a library
   bool mapped_shared = false;
+  bool is_mapped_from_disk = false;  // of one that travels as pages
   std::optional<std::uint64_t> digest;
   std::optional<std::string> link_target;  // set if the file is a symbolic link
   NamelessNeeds nameless;
@@ -105,6 +106,10 @@ inline bool is_shared_only_within_host(const File& file) {
 
 inline bool travels_as_pages(const File& file) {
   return file.kind == FileKind::shared_memory || file.kind == FileKind::stand_in;
+}
+
+inline bool is_nameless_in_directory(const File& file) {
+  return file.kind == FileKind::unlinked || file.is_mapped_from_disk;
 }
 
 // Whether other machines may see the file system that `path` is on.

@@ -88,6 +88,7 @@ Result<FileRequest> FileRestorer::place_all() {
     Place& placed = places_.emplace_back(FERRY_TRY(place(list_.files[index])));
     switch (placed.decision) {
       case FileDecision::same_file:
+        if (placed.file.is_mapped_from_disk) needs.add(placed.directory, placed.file.usage);
         break;
       case FileDecision::unverified_copy:
         request.unverified.push_back(
@@ -141,7 +142,7 @@ Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
     return place;
   }
   Place place{file, travels_as_pages(file) ? FileDecision::same_file : FileDecision::nameless};
-  if (file.kind == FileKind::unlinked)
+  if (is_nameless_in_directory(file))
     place.directory = FERRY_TRY(
         choose_nameless_directory(file, list_, *tree_, identity_.scratch_path, policy_.accepted));
   NamelessFile created = FERRY_TRY(create_nameless(file, place.directory.get()));

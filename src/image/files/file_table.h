@@ -56,6 +56,8 @@ class FileTable {
   // Behind a private mapping, so that pages which the process discards come back and are not zeros.
   // All private mappings of one file get the same one.
   FileIndex add_stand_in(const Mapped& mapped, std::uint64_t size);
+  // Such a file is made anew on a disk, and not in memory.
+  void keep_on_disk(FileIndex index, const Mapped& mapped);
 
   FileIndex add_claimed(File file);
 

@@ -49,7 +49,7 @@ Result<NamelessFile> create_deleted(const Directory& directory, int flags) {
 Result<> check_suits(const Directory& directory, const File& file, const FileList& list) {
   std::uint64_t bytes_needed = file.nameless.spare_bytes;
   for (const File& other : list.files) {
-    if (other.kind == FileKind::unlinked && other.device == file.device)
+    if (is_nameless_in_directory(other) && other.device == file.device)
       bytes_needed += other.usage.bytes;
   }
   struct statfs disk{};

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "image/files/devices.h"
+#include "image/files/notes.h"
 #include "image/memory/poisoned_pages.h"
 #include "image/memory/shared_holes.h"
 #include "image/memory/vm_flags.h"
@@ -56,7 +57,8 @@ Mapping shape_of(const SmapsEntry& entry) {
                   .protection = entry.protection(),
                   .vm_flags = std::string(entry.flags),
                   .may_have_guards = entry.has("gu"),
-                  .used_bytes = entry.private_bytes};
+                  .used_bytes = entry.private_bytes,
+                  .lazily_freed_bytes = entry.lazily_freed_bytes};
   mapping.flags = (entry.shared() ? MAP_SHARED : MAP_PRIVATE) |
                   (entry.has("gd") ? MAP_GROWSDOWN : 0) | (entry.has("nr") ? MAP_NORESERVE : 0);
   for (const VmFlag& flag : known_vm_flags()) {
@@ -116,8 +118,13 @@ class MappingInspector {
     mapping.bytes_sent_whole = FERRY_TRY(bytes_within_file(entry));
     mapping.may_have_holes = may_have_holes(pid_, entry);
     mapping.used_bytes = mapping.may_have_holes ? entry.resident_bytes : entry.range.size;
-    if (entry.shared()) return describe_shared(std::move(mapping), entry, mapped);
-    return describe_private(std::move(mapping), entry, mapped);
+    mapping = FERRY_TRY(entry.shared() ? describe_shared(std::move(mapping), entry, mapped)
+                                       : describe_private(std::move(mapping), entry, mapped));
+    if (mapping.file && is_data_on_disk(entry)) {
+      files_.keep_on_disk(*mapping.file, mapped);
+      mapping.used_bytes = 0;
+    }
+    return mapping;
   }
 
  private:
@@ -179,6 +186,14 @@ class MappingInspector {
     if (entry.has("ht") && mapping.protection == PROT_NONE)
       return with_hugetlb_pages(shape_of(entry), entry);
     return with_hugetlb_pages(std::move(mapping), entry);
+  }
+
+  // The kernel can drop such a file's pages. A small one is better off in memory, which needs no
+  // disk.
+  bool is_data_on_disk(const SmapsEntry& entry) const {
+    constexpr std::uint64_t bytes_min = 4 * mebibyte;
+    return entry.range.size >= bytes_min && !entry.has("ht") && !is_program(entry) &&
+           !is_system_path(entry.name, false) && !is_tmpfs(pid_, entry.device);
   }
 
   // A program or library does not discard its own variables.

@@ -36,8 +36,9 @@ struct Mapping {
   std::optional<DescriptorId> descriptor;  // likewise: the open one that it was made from
   Joint joint = Joint::unknown;            // likewise
   Contents contents = Contents::none;
-  std::uint64_t bytes_sent_whole = 0;  // for all_pages: the bytes up to the end of its file
-  std::uint64_t used_bytes = 0;        // what its pages will take at the destination
+  std::uint64_t bytes_sent_whole = 0;    // for all_pages: the bytes up to the end of its file
+  std::uint64_t used_bytes = 0;          // what its pages will take at the destination
+  std::uint64_t lazily_freed_bytes = 0;  // of those; see lazily_freed.h
 };
 
 struct FileEnd {

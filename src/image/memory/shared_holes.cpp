@@ -14,17 +14,6 @@ namespace {
 // Less than this is copied about as fast as it is searched.
 constexpr std::uint64_t hole_bytes_min = 256 * kibibyte;
 
-// Anonymous shared memory is on the same hidden mount as every memfd.
-bool is_tmpfs(int pid, std::uint64_t device) {
-  const Fd memfd(memfd_create("", MFD_CLOEXEC));
-  if (struct stat status{}; fstat(memfd.get(), &status) == 0 && status.st_dev == device)
-    return true;
-  const std::string mounts = read_proc(pid, "mountinfo").value_or("");
-  return std::ranges::any_of(lines_of(mounts), [&](std::string_view line) {
-    return line.find(" - tmpfs ") != line.npos && parse_device(words_of(line).at(2), 10) == device;
-  });
-}
-
 // mincore() looks in the file, and so also sees pages that the mapping has never touched.
 Result<Ranges> absent_pages(Tracee& tracee, Range range) {
   using Residence = std::array<std::uint8_t, 32 * kibibyte>;
@@ -58,6 +47,17 @@ Result<> forget_holes_beside_swap(int pid, Layout& layout) {
 }
 
 }  // namespace
+
+// Anonymous shared memory is on the same hidden mount as every memfd.
+bool is_tmpfs(int pid, std::uint64_t device) {
+  const Fd memfd(memfd_create("", MFD_CLOEXEC));
+  if (struct stat status{}; fstat(memfd.get(), &status) == 0 && status.st_dev == device)
+    return true;
+  const std::string mounts = read_proc(pid, "mountinfo").value_or("");
+  return std::ranges::any_of(lines_of(mounts), [&](std::string_view line) {
+    return line.find(" - tmpfs ") != line.npos && parse_device(words_of(line).at(2), 10) == device;
+  });
+}
 
 bool may_have_holes(int pid, const SmapsEntry& entry) {
   return entry.swap_bytes == 0 && entry.range.size - entry.resident_bytes >= hole_bytes_min &&

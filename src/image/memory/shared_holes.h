@@ -8,6 +8,8 @@
 
 namespace ferry::image {
 
+bool is_tmpfs(int pid, std::uint64_t device);
+
 // Whether the entry maps tmpfs, and has enough pages that may be holes to be worth the search.
 bool may_have_holes(int pid, const SmapsEntry& entry);
 

@@ -70,7 +70,7 @@ Result<SpaceNeeds> check_files(const FileNeeds& wanted, const Process::State& ta
     if (file.kind == FileKind::named && is_unlinked(file.path) && !gets_copy)
       return with_another_name(file.path);
     if (file.kind == FileKind::memfd) needs.add(nullptr, file.usage);
-    if (file.kind == FileKind::unlinked)
+    if (is_nameless_in_directory(file))
       needs.add(FERRY_TRY(choose_nameless_directory(file, list, tree, scratch, target.accepted)),
                 file.usage);
     // A running process may replace a file that it writes, and the new one would look like

@@ -8,6 +8,7 @@
 #include "image/file_ids/guest_memory.h"
 #include "image/memory/changed_pages.h"
 #include "image/memory/guards.h"
+#include "image/memory/lazily_freed.h"
 #include "image/memory/pages.h"
 #include "image/memory/sparse_blocks.h"
 #include "image/parts/each_process.h"
@@ -52,7 +53,29 @@ Result<> MemorySource::inspect(Inspection& found) {
   if (std::exchange(is_newly_stopped_, false)) FERRY_TRY(begin_freeze(found));
   FERRY_TRY(found.for_each([&](InspectedProcess& each) { return add_mappings(found, each); }));
   send_shared_memory_once(found.processes);
+  if (found.purpose != Purpose::forecast) return {};
+  for (InspectedProcess& each : found.processes) reclaim_in_running(each);
   return {};
+}
+
+// If the process cannot be stopped now, the pages are booked as used.
+void MemorySource::reclaim_in_running(InspectedProcess& process) {
+  Layout& layout = process.resources.layout;
+  const std::vector<Range> ranges = worth_reclaiming(layout);
+  if (ranges.empty()) return;
+  Freezer& freezer = rank().freezer;
+  const Result<> reclaimed =
+      freezer.stop_one(process.member.host_pid).and_then([&](Frozen* frozen) {
+        return freezer.trace([&] { return reclaim(frozen->tracee(), ranges); });
+      });
+  freezer.thaw();
+  if (!reclaimed)
+    return log_info("pid {}: its freed pages stay: {}", process.member.host_pid,
+                    reclaimed.error().message);
+  for (Mapping& mapping : layout.mappings) {
+    if (std::ranges::count(ranges, mapping.range.start, &Range::start) > 0)
+      mapping.used_bytes -= std::min(mapping.used_bytes, mapping.lazily_freed_bytes);
+  }
 }
 
 Result<> MemorySource::begin_freeze(Inspection& found) {
@@ -204,13 +227,13 @@ Result<bool> MemorySource::reveal(const Inspection& found) {
 }
 
 Result<> MemorySource::capture(const Inspection& found) {
-  return rank().for_each_frozen(found,
-                                [&](Frozen& frozen, const InspectedProcess& each, Image& image) {
-                                  layout_of(image) = each.resources.layout;
-                                  if (replay_ && each.member.is_main)
-                                    replay_->hide_own_mappings(layout_of(image));
-                                  return frozen.finish_layout(image, found.files);
-                                });
+  return rank().for_each_frozen(
+      found, [&](Frozen& frozen, const InspectedProcess& each, Image& image) -> Result<> {
+        layout_of(image) = each.resources.layout;
+        FERRY_TRY(reclaim(frozen.tracee(), worth_reclaiming(layout_of(image))));
+        if (replay_ && each.member.is_main) replay_->hide_own_mappings(layout_of(image));
+        return frozen.finish_layout(image, found.files);
+      });
 }
 
 void MemorySource::on_captured() {

@@ -41,6 +41,7 @@ class MemorySource : public SourcePart {
 
  private:
   Result<> begin_freeze(Inspection& found);
+  void reclaim_in_running(InspectedProcess& process);
   Result<> add_mappings(Inspection& found, InspectedProcess& process);
   Result<Claim> claim(Inspection& found, const TreeMember& member, const SmapsEntry& entry);
   void end_replay();

@@ -35,6 +35,8 @@ void parse_field(std::string_view line, SmapsEntry& entry) {
     entry.private_bytes += entry.swap_bytes = number() * kibibyte;
   } else if (label == "Rss") {
     entry.resident_bytes = number() * kibibyte;
+  } else if (label == "LazyFree") {
+    entry.lazily_freed_bytes = number() * kibibyte;
   } else if (label == "KernelPageSize") {
     entry.page_size_bytes = number() * kibibyte;
   } else if (label == "ProtectionKey") {

@@ -16,6 +16,7 @@ struct SmapsEntry {
   std::uint64_t private_bytes = 0;  // in memory or in swap
   std::uint64_t resident_bytes = 0;
   std::uint64_t swap_bytes = 0;
+  std::uint64_t lazily_freed_bytes = 0;  // by MADV_FREE
   std::uint64_t page_size_bytes = page_bytes;
   std::uint64_t protection_key = 0;
   std::string_view flags;

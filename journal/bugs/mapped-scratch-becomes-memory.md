@@ -1,0 +1,13 @@
+# A mapped temporary file moved from the disk into memory
+
+**Symptom.** A rank kept an array of 300 MiB in a file that it had mapped, closed and removed. After a move its later heap got it killed on an equal spare.
+
+**Cause.** A removed file without a descriptor was taken for shared memory, and made anew as a memfd, whose pages the kernel cannot drop.
+
+**Fix.** If such a mapping has at least 4 MiB and its file is not on a tmpfs, the destination makes a nameless file in the same directory as for a removed file that is open. The room is checked on that disk, and counts as memory if that is a tmpfs. The contents still travel as pages.
+
+Programs, libraries and the system's files stay in memory, and so do small mappings, so that they need no healthy disk.
+
+**Tests.** `dying/mapped-scratch-file-becomes-memory`, and `memory/mapped-scratch-moves-on` for a private mapping, a file larger than the memory and a second move.
+
+**Found by.** An independent tester (a model).
