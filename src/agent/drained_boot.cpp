@@ -16,13 +16,9 @@ const char* directory_of_notes(bool on_disk) {
   return on_disk ? "/tmp" : "/run/lock";
 }
 
-// The jobs of ferry 0.2.0 look for this one.
-std::string path_of_older_note(bool on_disk, uid_t user) {
-  return fmt::format("{}/ferry-drained-{:x}-{}", directory_of_notes(on_disk), boot_number(), user);
-}
-
 std::string path_of_note(bool on_disk, uid_t user) {
-  return fmt::format("{}-{}", path_of_older_note(on_disk, user), network_namespace_cookie());
+  return fmt::format("{}/ferry-drained-{:x}-{}-{}", directory_of_notes(on_disk), boot_number(),
+                     user, network_namespace_cookie());
 }
 
 std::string path_of_undrain_note(bool on_disk, uid_t user) {
@@ -71,10 +67,7 @@ Result<> note_drained_boot(bool may_use_disk) {
     if (on_disk && !may_use_disk) break;
     const std::string path = path_of_note(on_disk, geteuid());
     const std::optional<uid_t> owner = touch(path);
-    if (owner == geteuid()) {
-      std::ignore = ::link(path.c_str(), path_of_older_note(on_disk, geteuid()).c_str());
-      return {};
-    }
+    if (owner == geteuid()) return {};
     if (owner) {
       outcome = fail(
           "a job that has left this host could return, since {} belongs to user {}; have that file "
@@ -86,10 +79,7 @@ Result<> note_drained_boot(bool may_use_disk) {
 }
 
 void forget_drained_boot() {
-  for (const bool on_disk : {false, true}) {
-    unlink(path_of_note(on_disk, geteuid()).c_str());
-    unlink(path_of_older_note(on_disk, geteuid()).c_str());
-  }
+  for (const bool on_disk : {false, true}) unlink(path_of_note(on_disk, geteuid()).c_str());
   for (const bool on_disk : {false, true}) {
     const std::string path = path_of_undrain_note(on_disk, geteuid());
     if (touch(path) == geteuid()) return;

@@ -129,7 +129,8 @@ std::shared_ptr<RankPeak> NodeMemory::peak_of(Rank rank, protocol::move::Peak ea
   if (!peak) {
     peak = std::make_shared<RankPeak>(process->keeper_pid(),
                                       is_polled() ? resident_pages : private_pages,
-                                      process->group_memory(), earlier, huge_pages_freed_at_start_);
+                                      process->group_memory(), image::gpu::share_use_of(*process),
+                                      earlier, huge_pages_freed_at_start_);
   }
   return peak;
 }

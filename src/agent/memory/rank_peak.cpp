@@ -53,7 +53,8 @@ RankPeak::Reading RankPeak::read(std::uint64_t children_marks_bytes) {
 std::uint64_t RankPeak::marks_without_logs(const Reading& reading) {
   constexpr std::uint64_t noise_bytes = 16 * mebibyte;  // as a wrapper's children come and go
   const std::uint64_t bytes = reading.peak.bytes;
-  if (const std::uint64_t log = is_replaying_ ? log_bytes_.load() : log_bytes_.exchange(0)) {
+  if (const std::uint64_t log = (is_replaying_ ? log_bytes_.load() : log_bytes_.exchange(0)) +
+                                gpus_->take_host_copy_bytes()) {
     raised_marks_bytes_ = bytes + noise_bytes;
     return marks_bytes_ = std::max(marks_bytes_, less(bytes, log));
   }

@@ -12,6 +12,7 @@
 
 #include "agent/memory/ended_programs.h"
 #include "agent/memory/memory.h"
+#include "image/gpu/use.h"
 #include "image/group_memory/group_memory.h"
 #include "protocol/move/memory_needs.h"
 
@@ -33,10 +34,12 @@ class RankPeak {
 
   RankPeak(int keeper_pid, Counts counts,
            std::weak_ptr<const image::GroupMemoryHoldings> group_memory,
-           protocol::move::Peak earlier, std::int64_t huge_pages_freed_before)
+           std::shared_ptr<image::gpu::Use> gpus, protocol::move::Peak earlier,
+           std::int64_t huge_pages_freed_before)
       : keeper_pid_(keeper_pid),
         counts_(counts),
         group_memory_(std::move(group_memory)),
+        gpus_(std::move(gpus)),
         earlier_(earlier),
         latest_{{{.huge_pages_freed = huge_pages_freed_before},
                  {.huge_pages_freed = huge_pages_freed_before}}},
@@ -81,6 +84,7 @@ class RankPeak {
   const int keeper_pid_;
   const Counts counts_;
   const std::weak_ptr<const image::GroupMemoryHoldings> group_memory_;
+  const std::shared_ptr<image::gpu::Use> gpus_;
   const protocol::move::Peak earlier_;
   std::atomic<bool> is_replaying_ = false;
   std::atomic<std::uint64_t> passing_files_bytes_ = 0;  // see passing_files.h

@@ -6,38 +6,16 @@
 #include <ranges>
 
 #include "agent/moves/moves.h"
-#include "agent/process_marks.h"
-#include "image/proc.h"
 #include "net/loopback.h"
-#include "protocol/release.h"
 
 namespace ferry::agent {
 namespace {
-
-constexpr std::string_view older_agents_mark = "ferry-agent-";
-
-// An agent of ferry 0.2 has no duty, so the command looks for it by its address. That of a job on
-// one host says nothing.
-bool is_older_agent_on_loopback(const ProcessMark& agent) {
-  const auto network_of = [](int pid) {
-    return image::read_link(image::proc_path(pid, "ns/net")).value_or("");
-  };
-  if (agent.user != getuid() || network_of(agent.pid) != network_of(getpid())) return false;
-  std::string line = image::read_proc(agent.pid, "cmdline").value_or("");
-  std::ranges::replace(line, '\0', ' ');
-  const auto has = [&](const std::string& words) { return line.find(words) != std::string::npos; };
-  return has(" --listen 127.") && has(" --release=") &&
-         !has(" --release=" + protocol::release_name() + ' ');
-}
 
 // Another user could make a duty up, and so fail every drain.
 Result<std::string> find_duty_of_own_user(const std::vector<std::string>& ignored) {
   for (const FoundDuty& duty : FERRY_TRY(find_host_duties(ignored))) {
     if (duty.user == getuid()) return duty.reason;
   }
-  if (std::ranges::any_of(FERRY_TRY(find_process_marks(older_agents_mark)),
-                          is_older_agent_on_loopback))
-    return "a job of an older ferry runs on that host alone";
   return "";
 }
 

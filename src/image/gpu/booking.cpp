@@ -48,6 +48,21 @@ Result<> check_fit(const Need& need, std::size_t number, const Survey& node,
               need.bytes / mebibyte, number, free_bytes / mebibyte);
 }
 
+// Ranks that have had one GPU to themselves fit on an unused one of its type.
+Result<> check_peaks_fit(const Need& need, std::size_t number, const Device& device,
+                         const AcceptedLosses& accepted) {
+  constexpr std::uint64_t parts = 16;  // the driver keeps less than one for itself
+  const bool is_unused = device.contexts.empty() &&
+                         device.free_bytes >= device.total_bytes - device.total_bytes / parts;
+  const std::uint64_t free_bytes =
+      device.least_free_bytes - std::min(device.least_free_bytes, booked_bytes(device.uuid));
+  if (is_unused || device.uuid == need.device.uuid || free_bytes >= need.peak_bytes) return {};
+  return accepted.check(Loss::peak_memory,
+                        "it has had {} MiB on GPU {}, and at the destination {} MiB are free there "
+                        "with its other users at their peaks",
+                        need.peak_bytes / mebibyte, number, free_bytes / mebibyte);
+}
+
 }  // namespace
 
 std::uint64_t Needs::bytes() const {
@@ -83,14 +98,16 @@ void Booking::keep_at_source(const Needs& needs) {
 }
 
 Result<std::vector<UuidPair>> Booking::book(const Needs& needs, const Survey& node,
-                                            const std::optional<std::string>& allowed) {
+                                            const std::optional<std::string>& allowed,
+                                            const AcceptedLosses& accepted) {
   if (node.driver_version != needs.driver_version)
     return fail("it uses version {} of NVIDIA's driver, and the destination has {}",
                 needs.driver_version, node.driver_version);
   const std::scoped_lock lock(bookings_mutex);
   for (std::size_t number = 0; number < needs.devices.size(); ++number) {
-    if (needs.devices[number].is_visible)
-      FERRY_TRY(check_fit(needs.devices[number], number, node, allowed));
+    if (!needs.devices[number].is_visible) continue;
+    FERRY_TRY(check_fit(needs.devices[number], number, node, allowed));
+    FERRY_TRY(check_peaks_fit(needs.devices[number], number, node.devices[number], accepted));
   }
   std::vector<UuidPair> pairs;
   for (std::size_t i = 0; i < std::min(needs.devices.size(), node.devices.size()); ++i) {

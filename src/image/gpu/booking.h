@@ -4,15 +4,17 @@
 #include <map>
 #include <optional>
 
+#include "base/loss.h"
 #include "base/result.h"
 #include "image/gpu/messages.h"
 
 namespace ferry::image::gpu {
 
 struct Need {
-  Device device;            // at the source, without its contexts
-  std::uint64_t bytes = 0;  // that the rank has on it
-  bool is_visible = false;  // the rank uses it, or may begin to
+  Device device;                 // at the source, without its contexts
+  std::uint64_t bytes = 0;       // that the rank has on it
+  std::uint64_t peak_bytes = 0;  // the most that it was seen to have
+  bool is_visible = false;       // the rank uses it, or may begin to
   bool is_named_by_uuid = false;
 };
 
@@ -42,7 +44,8 @@ class Booking {
   // Each GPU keeps its number, so the rank's CUDA_VISIBLE_DEVICES stays true. `allowed` is the
   // agent's own. Returns the pairs for the restore, and none if the GPUs are the very same.
   Result<std::vector<UuidPair>> book(const Needs& needs, const Survey& node,
-                                     const std::optional<std::string>& allowed);
+                                     const std::optional<std::string>& allowed,
+                                     const AcceptedLosses& accepted);
   void release();
 
  private:

@@ -61,6 +61,21 @@ struct Checkpoint::Work : Plan {
     }
   }
 
+  // Once the rank is locked, its device memory stays as it is. Both nodes have booked the size that
+  // the inspection saw, so a rank that has grown by much begins its move anew.
+  Result<> check_size() {
+    constexpr std::uint64_t parts = 16;
+    const Survey node = FERRY_TRY(survey_node({}));
+    Needs now;
+    for (const int pid : host_pids) FERRY_TRY(add_process(now, node, pid, std::nullopt));
+    use->bytes = use->host_copy_bytes = now.bytes();
+    if (now.bytes() <=
+        std::max(needs.bytes(), std::min(free_host_bytes, needs.bytes() + needs.bytes() / parts)))
+      return {};
+    return fail_transient("its device memory has grown from {} to {} MiB during the move",
+                          needs.bytes() / mebibyte, now.bytes() / mebibyte);
+  }
+
   void run() {
     Result<> done;
     std::size_t touched = 0;
@@ -69,6 +84,8 @@ struct Checkpoint::Work : Plan {
       done = call(Call::lock, touched);
       if (done || done.error().transient) ++touched;  // a helper that has died may have the lock
     }
+    if (goes_on()) done = check_size();
+    if (!done) use->host_copy_bytes = 0;
     for (std::size_t process = 0; goes_on() && process < touched; ++process)
       done = call(Call::checkpoint, process);
     if (verdict != Verdict::open) done = fail("the move has been given up");
@@ -79,6 +96,7 @@ struct Checkpoint::Work : Plan {
     }
     booking.release();
     driver.reset();
+    use->restored_at = Clock::now();
     use->is_held = false;
   }
 };

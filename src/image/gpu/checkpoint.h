@@ -22,6 +22,7 @@ class Checkpoint {
     std::vector<int> host_pids;
     int keeper_pid = 0;
     Duration call_time_max{};
+    std::uint64_t free_host_bytes = 0;
   };
 
   static Result<std::unique_ptr<Checkpoint>> begin(Plan plan);

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <mutex>
 
 #include "base/codec.h"
@@ -17,6 +18,18 @@
 #include "base/timeouts/gpu.h"
 
 namespace ferry::image::gpu {
+namespace {
+
+void carry_least_free(const Survey& earlier, Survey& now) {
+  for (Device& device : now.devices) {
+    device.least_free_bytes = device.free_bytes;
+    const auto known = std::ranges::find(earlier.devices, device.uuid, &Device::uuid);
+    if (known != earlier.devices.end() && !device.contexts.empty())
+      device.least_free_bytes = std::min(device.free_bytes, known->least_free_bytes);
+  }
+}
+
+}  // namespace
 
 Driver::Patience Driver::at_most(Duration time) {
   return [time, limit = Clock::now() + time]() -> Result<> {
@@ -69,6 +82,7 @@ Result<Survey> survey_node(Duration age_max) {
   Result<Survey> found = Driver().ask({Call::survey}, patience);
   FERRY_TRY(check_not_abandoned());
   ended = Clock::now();
+  if (found) carry_least_free(last.value_or(Survey()), *found);
   return last = std::move(found);
 }
 

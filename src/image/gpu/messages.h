@@ -20,6 +20,7 @@ struct Device {
   std::uint64_t free_bytes = 0;
   bool has_mig = false;
   std::vector<Context> contexts;
+  std::uint64_t least_free_bytes = 0;  // in the agent's lists since the GPU last had no context
 };
 
 struct Survey {

@@ -16,6 +16,10 @@ const gpu::Use& gpu::use_of(Process& process) {
   return *process.state().gpu;
 }
 
+std::shared_ptr<gpu::Use> gpu::share_use_of(Process& process) {
+  return process.state().gpu;
+}
+
 Duration gpu::Use::driver_time() const {
   if (!has_cuda) return {};
   return timeouts::gpu_move + timeouts::gpu_move_per_gibibyte * (bytes / mebibyte) / 1024;
@@ -58,6 +62,7 @@ class GpuSource : public SourcePart {
   // This follows the claims.
   Result<> inspect(Inspection& found) override {
     const std::set<int> claimed = std::exchange(claimed_pids_, {});
+    if (found.purpose == Purpose::glance) note_size(found, claimed);
     if (found.purpose != Purpose::status && found.purpose != Purpose::forecast) return {};
     if (use().is_held)
       return fail_transient("the GPU's driver has yet to end the work of an earlier move");
@@ -68,6 +73,8 @@ class GpuSource : public SourcePart {
     }));
     use().has_cuda = !host_pids_.empty();
     use().bytes = needs_.bytes();
+    for (std::size_t number = 0; gpu::Need & need : needs_.devices)
+      need.peak_bytes = use().raise_peak(number++, need.bytes);
     if (use().refused_mappings == 0 ||
         use().refused_mappings != gpu::digest_of_device_mappings(host_pids_))
       return {};
@@ -118,15 +125,29 @@ class GpuSource : public SourcePart {
     return fail("it still has {} open after the checkpoint of its GPUs", path);
   }
 
+  Result<gpu::Survey> survey_for(const Inspection& found) const {
+    const Duration age_max = found.is_for_status() ? timeouts::gpu_survey_age_for_status
+                                                   : timeouts::gpu_survey_age_for_move;
+    return gpu::survey_node(std::min(age_max, Clock::now() - use().restored_at.load()));
+  }
+
+  // A change brings the thorough look, which says what is wrong if the GPUs cannot be listed.
+  void note_size(Inspection& found, const std::set<int>& pids) const {
+    if (pids.empty() || use().is_held) return;
+    for (const gpu::Device& device : survey_for(found).value_or(gpu::Survey()).devices) {
+      for (const auto& [pid, bytes] : device.contexts) {
+        if (pids.contains(pid)) found.note(std::to_string(bytes));
+      }
+    }
+  }
+
   Result<> add_process(const Inspection& found, const TreeMember& member) {
     const int pid = member.host_pid;
     if (!gpu::find_drivers_thread(pid))
       return fail(
           "it has a GPU open without having started CUDA, as a monitor or the fork of a CUDA "
           "process has");
-    const gpu::Survey node =
-        FERRY_TRY(gpu::survey_node(found.is_for_status() ? timeouts::gpu_survey_age_for_status
-                                                         : timeouts::gpu_survey_age_for_move));
+    const gpu::Survey node = FERRY_TRY(survey_for(found));
     FERRY_TRY(gpu::add_process(needs_, node, pid, gpu::visible_devices_of(pid)));
     needs_.pids.push_back(member.node.pid);
     host_pids_.push_back(pid);
@@ -137,9 +158,10 @@ class GpuSource : public SourcePart {
   Result<> begin_checkpoint() {
     const std::scoped_lock lock(mutex_);
     if (is_given_up_ || !driver_) return fail("the move has been given up");
-    checkpoint_ = FERRY_TRY(
-        gpu::Checkpoint::begin({rank().process.gpu, std::move(driver_), needs_, host_pids_,
-                                rank().process.kept->keeper_pid(), call_time_max_}));
+    checkpoint_ =
+        FERRY_TRY(gpu::Checkpoint::begin({rank().process.gpu, std::move(driver_), needs_,
+                                          host_pids_, rank().process.kept->keeper_pid(),
+                                          call_time_max_, rank().process.share_of_free_memory()}));
     return {};
   }
 
@@ -162,10 +184,13 @@ class GpuDestination : public DestinationPart {
     needs_ = FERRY_TRY(decode<gpu::Needs>(section));
     const gpu::Survey node = FERRY_TRY(
         with_context("it needs a GPU", gpu::survey_node(timeouts::gpu_survey_age_for_move)));
-    pairs_ = FERRY_TRY(booking_.book(needs_, node, gpu::visible_devices_of(getpid())));
+    pairs_ = FERRY_TRY(
+        booking_.book(needs_, node, gpu::visible_devices_of(getpid()), rank().process->accepted));
     gpu::Use& use = *rank().process->gpu;
     use.has_cuda = true;
-    use.bytes = needs_.bytes();
+    use.bytes = use.host_copy_bytes = needs_.bytes();
+    for (std::size_t number = 0; const gpu::Need& need : needs_.devices)
+      use.raise_peak(number++, need.peak_bytes);
     call_time_max_ = gpu::call_time_max(node) + 4 * use.driver_time();
     return needs_.is_dry_run ? Result<>() : ask({gpu::Call::start});
   }
@@ -185,6 +210,7 @@ class GpuDestination : public DestinationPart {
       FERRY_TRY(with_context("cannot restore the state of its GPUs",
                              restore_in(rank().tree.process(each).tracee())));
     }
+    rank().process->gpu->restored_at = Clock::now();
     booking_.release();
     return {};
   }
