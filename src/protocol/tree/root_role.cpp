@@ -87,11 +87,17 @@ void RootRole::inquire(NodeId node) {
     state_.actions.emplace_back(Inquire{node});
 }
 
-// A launcher must not take the status of a job whose output it may lack.
+// A launcher must not report the success of a job whose output it may lack.
 void RootRole::hear_of(NodeId node, Finding finding, const std::optional<Ending>& ending) {
   job_monitor_->departures().note(node, finding, state_.now);
-  if (!ending || state_.is_launcher()) return;
-  state_.end({.job_exit = ending->job_exit});
+  if (!ending) return;
+  JobExit job_exit = ending->job_exit;
+  if (state_.is_launcher()) {
+    if (job_exit.exit_status == 0 || !ending->was_taken) return;
+    job_exit.reason +=
+        "; this launcher was out of touch, and another command has had the last output";
+  }
+  state_.end({.job_exit = job_exit});
   heard_of_dismissal_ |= ending->was_taken;
 }
 
