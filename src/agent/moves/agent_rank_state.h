@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/link_broker/link_broker.h"
+#include "agent/output/spool.h"
 #include "base/stream.h"
 #include "protocol/fence/messages.h"
 #include "protocol/move/memory_needs.h"
@@ -42,10 +43,21 @@ Result<T> read_encoded(Stream& stream) {
   Bytes bytes(sizeof(std::uint64_t));
   FERRY_TRY(stream.read(bytes));
   const std::uint64_t size = FERRY_TRY(decode<std::uint64_t>(bytes));
-  if (size > encoded_bytes_max) return fail("{} bytes of held output are too many", size);
+  if (size > encoded_bytes_max) return fail("{} bytes of a rank's state are too many", size);
   bytes.resize(size);
   FERRY_TRY(stream.read(bytes));
   return decode<T>(bytes);
+}
+
+// The rank's kept output follows an AgentRankState or an ExitedRank.
+inline Result<> write_spools(Stream& stream, const Spools& spools) {
+  for (const Spool& spool : spools) FERRY_TRY(spool.write_to(stream));
+  return {};
+}
+
+inline Result<> read_spools(Stream& stream, Spools& spools) {
+  for (Spool& spool : spools) FERRY_TRY(spool.read_from(stream, encoded_bytes_max));
+  return {};
 }
 
 }  // namespace ferry::agent

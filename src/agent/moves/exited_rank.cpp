@@ -46,18 +46,20 @@ void ExitedRankSender::choose_receiver(const std::vector<protocol::NodeView>& no
 }
 
 void ExitedRankSender::send(NodeId host, std::unique_ptr<Stream> stream) {
-  ExitedRank exited_rank{*move_context_.ranks.find(rank_), move_context_.output.pack(rank_, host),
-                         is_copy_};
+  Spools output;
+  ExitedRank exited_rank{*move_context_.ranks.find(rank_),
+                         move_context_.output.pack(rank_, host, output), is_copy_};
   exited_rank.report.epoch += 1;
   packed_ = true;
   stream_task_.emplace(move_context_.context.loop, std::move(stream));
   const auto seen = std::make_shared<SeenElsewhere>();
   stream_task_->run(
-      [exited_rank = std::move(exited_rank), samples = files_.samples(),
+      [exited_rank = std::move(exited_rank), output = std::move(output), samples = files_.samples(),
        seen](Stream& receiver) -> Result<> {
         FERRY_TRY(write_encoded(receiver, samples));
         *seen = FERRY_TRY(read_encoded<SeenElsewhere>(receiver));
         FERRY_TRY(write_encoded(receiver, exited_rank));
+        FERRY_TRY(write_spools(receiver, output));
         if (FERRY_TRY(read_encoded<bool>(receiver))) return {};
         return fail("the receiving node declined");
       },
@@ -107,18 +109,20 @@ void OutputRescue::advance() {
 ExitedRankReceiver::ExitedRankReceiver(MoveContext& move_context, std::unique_ptr<Stream> stream)
     : move_context_(move_context), stream_task_(move_context.context.loop, std::move(stream)) {
   const auto exited_rank = std::make_shared<ExitedRank>();
+  const auto output = std::make_shared<Spools>();
   stream_task_.run(
-      [exited_rank](Stream& sender) -> Result<> {
+      [exited_rank, output](Stream& sender) -> Result<> {
         const auto samples = FERRY_TRY(read_encoded<image::FileList>(sender));
         const SeenElsewhere seen{image::devices_seen_here(samples),
                                  FERRY_TRY(image::local::describe_disks())};
         FERRY_TRY(write_encoded(sender, seen));
         *exited_rank = FERRY_TRY(read_encoded<ExitedRank>(sender));
-        return {};
+        return read_spools(sender, *output);
       },
-      [this, exited_rank](const Result<>& received) {
+      [this, exited_rank, output](const Result<>& received) {
         stream_task_.run(
-            [accepted = received && accept(*exited_rank)](Stream& sender) -> Result<> {
+            [accepted =
+                 received && accept(*exited_rank, std::move(*output))](Stream& sender) -> Result<> {
               FERRY_TRY(write_encoded(sender, accepted));
               std::byte none{};
               return sender.read({&none, 1});  // closing the stream first could lose the answer
@@ -127,7 +131,7 @@ ExitedRankReceiver::ExitedRankReceiver(MoveContext& move_context, std::unique_pt
       });
 }
 
-bool ExitedRankReceiver::accept(ExitedRank& exited_rank) {
+bool ExitedRankReceiver::accept(ExitedRank& exited_rank, Spools output) {
   const Rank rank = exited_rank.report.rank;
   if (move_context_.cordon != protocol::Cordon::open ||
       rank >= move_context_.context.spec.rank_count()) {
@@ -139,7 +143,7 @@ bool ExitedRankReceiver::accept(ExitedRank& exited_rank) {
     return known->exited || !exited_rank.report.exited;
   // This node may have reported that it owes no output.
   if (move_context_.ended && !exited_rank.is_copy) return false;
-  if (!move_context_.output.unpack(rank, exited_rank.output)) return false;
+  if (!move_context_.output.unpack(rank, exited_rank.output, std::move(output))) return false;
   move_context_.ranks.inherit(exited_rank.report);
   return true;
 }

@@ -91,7 +91,7 @@ class ExitedRankReceiver {
   bool finished() const { return finished_; }
 
  private:
-  bool accept(ExitedRank& exited_rank);
+  bool accept(ExitedRank& exited_rank, Spools output);
   void finish();
 
   MoveContext& move_context_;

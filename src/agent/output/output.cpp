@@ -51,7 +51,7 @@ void Output::attach(Rank rank, StandardPipes pipes) {
   for (const bool is_error : {false, true}) {
     drop_written({rank, is_error}, packed.outputs[is_error]);
     streams.outputs[is_error] = std::make_unique<OutputPipe>(
-        context_.loop, output::StreamId{rank, is_error}, packed.outputs[is_error],
+        context_.loop, output::StreamId{rank, is_error}, std::move(packed.outputs[is_error]),
         std::move(is_error ? pipes.error : pipes.output), [this, rank] { pump(rank); });
   }
   if (pipes.input) {
@@ -67,8 +67,7 @@ void Output::drop_written(output::StreamId stream, OutputPipe::Packed& packed) {
   if (!written) return;
   const std::uint64_t offset =
       std::clamp(written.mapped(), packed.offset, packed.offset + packed.bytes.size());
-  const auto count = static_cast<std::ptrdiff_t>(offset - std::exchange(packed.offset, offset));
-  packed.bytes.erase(packed.bytes.begin(), packed.bytes.begin() + count);
+  packed.bytes.drop(offset - std::exchange(packed.offset, offset));
 }
 
 bool Output::has_writer(Rank rank) const {
@@ -96,12 +95,16 @@ void Output::on_settled(net::Task task) {
   on_settled_ = std::move(task);
 }
 
-Bytes Output::pack(Rank rank, NodeId next) {
-  Packed packed;
+Bytes Output::pack(Rank rank, NodeId next, Spools& spools) {
+  Heading packed;
   if (const auto streams = ranks_.find(rank); streams != ranks_.end()) {
     streams->second.next_node = next;
-    packed.outputs = {streams->second.outputs[0]->freeze(), streams->second.outputs[1]->freeze()};
-    streams->second.packed_from = {packed.outputs[0].offset, packed.outputs[1].offset};
+    for (const bool is_error : {false, true}) {
+      auto [offset, bytes] = streams->second.outputs[is_error]->freeze();
+      packed.offsets[is_error] = offset;
+      spools[is_error] = std::move(bytes);
+    }
+    streams->second.packed_from = packed.offsets;
     was_settled_ &= streams->second.empty();
   }
   if (inputs_.contains(rank)) {
@@ -111,10 +114,9 @@ Bytes Output::pack(Rank rank, NodeId next) {
   return encode(packed);
 }
 
-// It is read, decoded twice and spooled.
 std::uint64_t Output::memory_to_unpack(Rank rank) const {
   const auto streams = ranks_.find(rank);
-  return streams == ranks_.end() ? 0 : 3 * streams->second.spooled_bytes();
+  return streams == ranks_.end() ? 0 : streams->second.spooled_bytes();
 }
 
 void Output::resume(Rank rank) {
@@ -133,9 +135,11 @@ void Output::forget(Rank rank) {
   check_settled();
 }
 
-Result<> Output::unpack(Rank rank, ByteView packed) {
-  Packed unpacked = FERRY_TRY(decode<Packed>(packed));
-  if (!unpacked.error.empty()) return fail("{}", unpacked.error);
+Result<> Output::unpack(Rank rank, ByteView packed, Spools spools) {
+  auto [offsets, inlet, error] = FERRY_TRY(decode<Heading>(packed));
+  if (!error.empty()) return fail("{}", error);
+  Packed unpacked{{{{offsets[0], std::move(spools[0])}, {offsets[1], std::move(spools[1])}}},
+                  std::move(inlet)};
   std::uint64_t bytes = spooled_bytes() + unpacked.output_bytes();
   for (const auto& [other, arriving] : unpacked_) bytes += arriving.output_bytes();
   if (unpacked.output_bytes() > 0 && bytes > SpoolLimit::bytes_max_with_arrivals) {
@@ -309,8 +313,8 @@ void Output::save(const SavedOutput& saved, net::Task done) {
   for (const auto& [rank, streams] : ranks_) {
     if (!saved.ranks.contains(rank)) continue;
     for (const bool is_error : {false, true})
-      chunks.push_back(
-          {.stream = {rank, is_error}, .bytes = streams.outputs[is_error]->freeze().bytes});
+      chunks.push_back({.stream = {rank, is_error},
+                        .bytes = streams.outputs[is_error]->freeze().bytes.take(SIZE_MAX)});
   }
   if (!saver_) saver_.emplace(context_.loop);
   saver_->run(

@@ -45,20 +45,25 @@ class Output {
   }
 
   // Call this while the rank is frozen. Returns what its next node needs: the unacknowledged output
-  // and the unread input. Either resume() or forget() must follow. Until then `next` is told what
-  // the launcher acknowledges.
-  Bytes pack(Rank rank, NodeId next);
+  // and the unread input. The output's bytes go into `spools`. Either resume() or forget() must
+  // follow. Until then `next` is told what the launcher acknowledges.
+  Bytes pack(Rank rank, NodeId next, Spools& spools);
   std::uint64_t memory_to_unpack(Rank rank) const;  // at the next node
   void resume(Rank rank);
   void forget(Rank rank);
-  Result<> unpack(Rank rank, ByteView packed);  // has no effect until attach(); forget() undoes it
+  // This has no effect until attach(), and forget() undoes it.
+  Result<> unpack(Rank rank, ByteView packed, Spools spools);
 
  private:
   // pack() cannot fail; the destination refuses what could not be packed.
+  struct Heading {
+    std::array<std::uint64_t, 2> offsets{};
+    protocol::output::Inlet inlet;
+    std::string error;
+  };
   struct Packed {
     std::array<OutputPipe::Packed, 2> outputs;
     protocol::output::Inlet inlet;
-    std::string error;
     std::uint64_t output_bytes() const { return outputs[0].bytes.size() + outputs[1].bytes.size(); }
   };
   struct Streams {

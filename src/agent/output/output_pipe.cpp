@@ -16,15 +16,15 @@ constexpr std::size_t terminal_bytes_max = mebibyte;
 
 }  // namespace
 
-OutputPipe::OutputPipe(net::Loop& loop, protocol::output::StreamId stream, const Packed& packed,
-                       Fd pipe, net::Task on_read)
+OutputPipe::OutputPipe(net::Loop& loop, protocol::output::StreamId stream, Packed packed, Fd pipe,
+                       net::Task on_read)
     : outlet_(stream, packed.offset),
+      spool_(std::move(packed.bytes)),
       pipe_(std::move(pipe)),
       is_terminal_(isatty(pipe_.get()) == 1),
       pacer_(is_terminal_ ? ReadPacer::terminal_bulk_bytes : ReadPacer::bulk_bytes),
       pause_(loop),
       on_read_(std::move(on_read)) {
-  append(packed.bytes);
   if (!pipe_) return;
   set_nonblocking(pipe_.get());
   watch_.emplace(loop, pipe_.get());
@@ -32,10 +32,7 @@ OutputPipe::OutputPipe(net::Loop& loop, protocol::output::StreamId stream, const
 
 void OutputPipe::refill(bool spool_may_grow) {
   spool_may_grow_ = spool_may_grow;
-  const auto end =
-      spool_.begin() + static_cast<std::ptrdiff_t>(std::min(outlet_.room(), spool_.size()));
-  outlet_.append(Bytes(spool_.begin(), end));
-  spool_.erase(spool_.begin(), end);
+  outlet_.append(spool_.take(outlet_.room()));
   if (!pipe_ && spool_.empty()) outlet_.flush();
   if (!pipe_ || frozen_ || !has_room() || std::exchange(watching_, true)) return;
   watch_->when_readable([this] { on_readable(); });
@@ -82,8 +79,9 @@ void OutputPipe::read_what_is_there() {
 OutputPipe::Packed OutputPipe::freeze() {
   frozen_ = true;
   read_what_is_there();
-  Packed packed{outlet_.acknowledged(), Bytes(outlet_.kept().begin(), outlet_.kept().end())};
-  packed.bytes.insert(packed.bytes.end(), spool_.begin(), spool_.end());
+  Packed packed{outlet_.acknowledged()};
+  packed.bytes.append(outlet_.kept());
+  packed.bytes.share(spool_);
   return packed;
 }
 

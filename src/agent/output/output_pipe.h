@@ -2,9 +2,8 @@
 // necessary.
 #pragma once
 
-#include <deque>
-
 #include "agent/output/read_pacer.h"
+#include "agent/output/spool.h"
 #include "base/fd.h"
 #include "net/loop.h"
 #include "protocol/output/outlet.h"
@@ -16,11 +15,11 @@ class OutputPipe {
   // All that the launcher has not acknowledged.
   struct Packed {
     std::uint64_t offset = 0;
-    Bytes bytes;
+    Spool bytes;
   };
 
   // `pipe` may be the master of a terminal. It is empty for a rank that has exited.
-  OutputPipe(net::Loop& loop, protocol::output::StreamId stream, const Packed& packed, Fd pipe,
+  OutputPipe(net::Loop& loop, protocol::output::StreamId stream, Packed packed, Fd pipe,
              net::Task on_read);
 
   // Fills the outlet, and reads more if the spool is empty or may grow. Otherwise the rank waits.
@@ -29,7 +28,7 @@ class OutputPipe {
   Packed freeze();
   void thaw() { frozen_ = false; }
   void close();
-  void append(ByteView bytes) { spool_.insert(spool_.end(), bytes.begin(), bytes.end()); }
+  void append(ByteView bytes) { spool_.append(bytes); }
   bool has_writer() const;
 
   protocol::output::Outlet& outlet() { return outlet_; }
@@ -44,7 +43,7 @@ class OutputPipe {
   void read_what_is_there();
 
   protocol::output::Outlet outlet_;
-  std::deque<std::byte> spool_;  // what waits for room in the outlet
+  Spool spool_;  // what waits for room in the outlet
   Fd pipe_;
   bool is_terminal_;
   std::optional<net::Watch> watch_;

@@ -13,7 +13,7 @@ namespace ferry::agent {
 class SpoolLimit {
  public:
   static constexpr std::uint64_t bytes_max = 64 * mebibyte;
-  // A move needs a few copies of what is kept, and the ranks may yet grow.
+  // The ranks may yet grow.
   static constexpr std::uint64_t parts_of_free_memory = 32;
   // Several nodes with full spools may be drained onto one.
   static constexpr std::uint64_t bytes_max_with_arrivals = 4 * bytes_max;

@@ -36,6 +36,7 @@ struct ArrivalWork {
     std::unique_ptr<image::Restorer> restorer;
     StreamPool::Lane streams;
     AgentRankState agent_state;
+    Spools output;
     std::uint64_t used_bytes = 0;  // by the new process, once it is rebuilt
     image::LockNews lock_news;
     std::unique_ptr<image::Process> process;

@@ -91,6 +91,7 @@ void ArrivingRank::receive(const std::shared_ptr<StreamPool>& pool, std::uint64_
         FERRY_TRY(state.restorer->receive(state.streams, room));
         state.used_bytes = private_memory_bytes(state.restorer->pid());
         state.agent_state = FERRY_TRY(read_encoded<AgentRankState>(*state.streams.front()));
+        FERRY_TRY(read_spools(*state.streams.front(), state.output));
         FERRY_TRY(pool->give_back(rank));
         state.lock_news.written_by_other_ranks = state.agent_state.written_by_other_ranks;
         state.lock_news.source_patience = timing.lock_sharing();
@@ -101,7 +102,8 @@ void ArrivingRank::receive(const std::shared_ptr<StreamPool>& pool, std::uint64_
         const move::Peak& peak = work_.state->agent_state.peak_memory;
         if (const auto refusal = work_.transfer.bookings.raise_doubt(work_.rank, peak))
           return drop(*refusal);
-        const Result<> unpacked = node_.output.unpack(work_.rank, work_.state->agent_state.output);
+        const Result<> unpacked = node_.output.unpack(work_.rank, work_.state->agent_state.output,
+                                                      std::move(work_.state->output));
         if (!unpacked) return refuse(unpacked.error());
         is_unpacked_ = true;
         work_.transfer.bookings.settle(work_.rank, work_.state->used_bytes);

@@ -185,8 +185,10 @@ void LeavingRank::send(const NeighbourSurvey::View& survey) {
 // The destination cannot report Ready without the agent's state.
 void LeavingRank::seal(std::vector<std::string> written_by_other_ranks) {
   work_.send(
-      [own = hold_->seal(std::move(written_by_other_ranks))](State& state) -> Result<> {
+      [own = hold_->seal(std::move(written_by_other_ranks)),
+       output = hold_->take_output()](State& state) -> Result<> {
         FERRY_TRY(write_encoded(*state.streams.front(), own));
+        FERRY_TRY(write_spools(*state.streams.front(), output));
         return state.give_lane_back();
       },
       report(Step::seal));

@@ -25,7 +25,7 @@ void RankHold::pack(NodeId destination) {
   state_.signals_unsent = node_.ranks.unsent_signals(rank_);
   state_.step_signals_seen = node_.ranks.step_signals().had_by(rank_);
   nodes_step_signals_ = node_.ranks.step_signals().own();
-  state_.output = node_.output.pack(rank_, destination);
+  state_.output = node_.output.pack(rank_, destination, output_);
   state_.peers = node_.link_broker.known_peers(rank_);
   state_.peak_memory = node_.memory.needs_of(rank_, 0).peak;
 }

@@ -15,6 +15,7 @@ class RankHold {
   void pack(NodeId destination);  // once the rank is frozen
   // Adds the fences. No other transfer can fence the rank from now on.
   AgentRankState seal(std::vector<std::string> written_by_other_ranks);
+  Spools take_output() { return std::move(output_); }
 
   // The set of those that Slurm has sent the frozen copy. The destination makes up for them.
   std::uint64_t step_signals_since_pack() const;
@@ -26,6 +27,7 @@ class RankHold {
   MoveContext& node_;
   Rank rank_;
   AgentRankState state_;
+  Spools output_;
   std::optional<StepSignals::Counts> nodes_step_signals_;  // at pack()
   bool is_packed_ = false;
 };
