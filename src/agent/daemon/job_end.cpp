@@ -69,6 +69,7 @@ void Job::Parts::end() {
   if (drain_on_sigterm || has_had_jobs_sigterm()) finish_soon();
   note_risk();
   moves.end();
+  arrivals_awaited_until = Clock::now() + timeouts::rank_sigkill;
   if (is_stopped_by_command() && ranks.is_in_grace()) ranks.grant_grace(default_grace_end);
   ranks.end_all(grace_for(spec, tree.ending()));
   if (drain_on_sigterm) moves.rescue_output();

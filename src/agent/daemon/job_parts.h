@@ -117,6 +117,8 @@ struct Job::Parts {
   net::Timer quit_deadline;
   net::Timer quit_question;
   net::Timer time_limit{context.loop};
+  net::Timer arrivals_timer{context.loop};
+  Instant arrivals_awaited_until;
   net::Timer kill_wait_timer{context.loop};
   net::Pending kill_wait_question;
   Instant default_grace_end;

@@ -195,7 +195,7 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
   if (has_mpi_process(report.stage)) watch_mpi_process(rank);
   if (report.stage == protocol::RankStage::started) preload_check_.on_rank_started();
   output_.attach(rank, std::move(host_ends.pipes));
-  if (ending_) kill(hosted);
+  if (grace_after_sigterm_) terminate_all(*grace_after_sigterm_);
   handlers_.on_change(rank);
 }
 
@@ -271,12 +271,13 @@ void Ranks::end_all(Duration grace) {
 void Ranks::terminate_all(Duration grace) {
   if (is_in_grace())
     return next_signal_.at(grace_ends_at_, [this, grace] { terminate_all(grace); });
+  grace_after_sigterm_ = grace;
   // SIGCONT stops all threads of a traced process, and any of them may then take the SIGTERM.
   std::vector<std::weak_ptr<image::Process>> gated;
   for (const auto& [rank, hosted] : hosted_) {
-    hosted->terminated = true;
+    const bool has_had_it = std::exchange(hosted->terminated, true);
     if (!hosted->process) continue;
-    if (!hosted->is_spared()) hosted->process->send_signal(SIGTERM);
+    if (!has_had_it && !hosted->is_spared()) hosted->process->send_signal(SIGTERM);
     if (image::gate_of(*hosted->process).is_closed()) {
       gated.push_back(hosted->process);
     } else {

@@ -145,6 +145,8 @@ class Ranks {
   StepSignals step_signals_{context_.spec, *this};
   PreloadCheck preload_check_;
   bool ending_ = false;
+  std::optional<Duration>
+      grace_after_sigterm_;  // once that is sent; a rank that arrives gets both too
 };
 
 }  // namespace ferry::agent

@@ -102,9 +102,12 @@ std::uint32_t Moves::stalls_ready() const {
 }
 
 bool Moves::is_busy() const {
-  return !move_context_.leaving.empty() || std::ranges::any_of(incoming_, [](const auto& entry) {
-    return !entry.second.reports().empty();
-  });
+  return !move_context_.leaving.empty() || has_arrivals();
+}
+
+bool Moves::has_arrivals() const {
+  return std::ranges::any_of(incoming_,
+                             [](const auto& entry) { return !entry.second.reports().empty(); });
 }
 
 void Moves::end() {

@@ -43,6 +43,7 @@ class Moves {
   bool is_drained() const { return move_context_.cordon == protocol::Cordon::drained; }
   bool is_at_risk() const;  // it is closed for its health, or has been given a deadline
   bool is_busy() const;     // whether a rank is arriving or leaving
+  bool has_arrivals() const;
   bool holds_files() const { return handover_.holds_files(); }
 
   // The copies of local files that groups have here, also after their ranks have exited.
