@@ -58,8 +58,8 @@ int Foreground::follow() {
   if (!job_exit_->reason.empty()) say("{}", job_exit_->reason);
   if (detach_outcome_ == Console::DetachOutcome::job_over) {
     drained_.record_files_away(console_.spec(), console_.reported_stores());
-    note_released_hosts(console_.spec());
     job_exit_->exit_status = homecoming_.finish(job_exit_->exit_status);
+    note_released_hosts(console_.spec(), homecoming_.stores().all());
     drained_.record_empty_nodes(console_.spec(), homecoming_.stores().all());
     server_caches_.refresh(console_.spec());
     log_.end(*job_exit_);

@@ -228,7 +228,11 @@ Result<Gathering::Reports> gather_from_all(const CallSetting& setting, StoreTabl
   std::vector<NodeId> nodes(setting.spec.node_count());
   std::iota(nodes.begin(), nodes.end(), 0);
   std::erase_if(nodes, [&](NodeId node) { return setting.spec.nodes[node].is_vacant(); });
-  return gather_from(nodes, setting, stores, must_answer);
+  Gathering::Reports answers = FERRY_TRY(gather_from(nodes, setting, stores, must_answer));
+  // Callers find a report by its node. A vacant place has no machine that could owe an answer.
+  Gathering::Reports reports(setting.spec.node_count(), {.has_answered = true});
+  for (std::size_t i = 0; i < nodes.size(); ++i) reports[nodes[i]] = std::move(answers.at(i));
+  return reports;
 }
 
 Result<Gathering::Reports> gather_from(const std::vector<NodeId>& nodes, const CallSetting& setting,

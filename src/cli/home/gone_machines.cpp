@@ -31,9 +31,8 @@ std::string mark_of_program(const agent::home::Record& record) {
 
 // Under `ferry sbatch`, a script's files follow its roles and not the machines.
 bool was_requested(const protocol::JobSpec& spec, const std::string& node) {
-  if (spec.agents.launcher != protocol::Launcher::slurm ||
-      !scheduler::allocation_of_ferry_sbatch().empty())
-    return false;
+  if (spec.agents.launcher != protocol::Launcher::slurm) return true;
+  if (!scheduler::allocation_of_ferry_sbatch().empty()) return false;
   const auto requested = scheduler::ask(scheduler::requested_nodes_of(spec.agents.allocation));
   return !requested || requested->contains(node);
 }
@@ -85,6 +84,7 @@ Result<> note_outdated_machines(const agent::home::Record& record, const StoreEn
   for (const StoreEntry& store : stores) {
     if (store.left.root.empty() || (!is_slurms && !store.outdated_root.empty())) {
       FERRY_TRY(note_replaced_machine(store));
+      FERRY_TRY(clear_successor(store));
       continue;
     }
     const std::string note =

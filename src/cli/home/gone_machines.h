@@ -12,7 +12,7 @@ namespace ferry::cli {
 Result<> note_outdated_machines(const agent::home::Record& record,
                                 const agent::home::StoreEntries& stores);
 
-// An error if the same program has asked Slurm for that very node, since it may be meant to go on
+// An error if the same program has named that very node, since it may be meant to go on
 // from those files.
 Result<> clear_gone_machines(const protocol::JobSpec& spec);
 

@@ -67,6 +67,22 @@ Result<> note_replaced_machine(const StoreEntry& store) {
   return agent::home::append_to_log(note_of(store), {store});
 }
 
+Result<> clear_successor(const StoreEntry& store) {
+  if (store.outdated_root.empty()) return {};
+  const auto is_lifted = [&](const StoreEntry& earlier) {
+    return earlier.job != store.job && earlier.first_node == store.left.heir &&
+           earlier.outdated_root == store.outdated_root;
+  };
+  std::error_code has_none;
+  for (const auto& note : std::filesystem::directory_iterator(notes_directory(), has_none)) {
+    const StoreEntries noted = agent::home::read_store_log(note.path()).value_or(StoreEntries());
+    if (std::ranges::any_of(noted, is_lifted) && unlink(note.path().c_str()) != 0 &&
+        errno != ENOENT)
+      return fail_errno("cannot remove {}", note.path().string());
+  }
+  return {};
+}
+
 Result<> check_replaced_machines(const protocol::JobSpec& spec) {
   std::error_code has_none;
   for (const auto& note : std::filesystem::directory_iterator(notes_directory(), has_none)) {

@@ -11,6 +11,9 @@ namespace ferry::cli {
 // Before the job's record goes. It blocks.
 Result<> note_replaced_machine(const agent::home::StoreEntry& store);
 
+// A machine that was once replaced has got the newest files of this store's root.
+Result<> clear_successor(const agent::home::StoreEntry& store);
+
 // An error if a rank of the new job would begin on such a machine. Only those are asked.
 Result<> check_replaced_machines(const protocol::JobSpec& spec);
 

@@ -6,6 +6,7 @@
 #include "agent/home/store_log.h"
 #include "base/directories.h"
 #include "base/fd.h"
+#include "image/files/sync.h"
 #include "image/local/in_time.h"
 
 namespace ferry::cli {
@@ -34,7 +35,11 @@ Result<> append_allocation_note(const std::string& allocation, const std::string
     FERRY_TRY(make_private_directories(agent::home::records_directory()));
     const Fd file = FERRY_TRY(
         open_file(path_of(allocation, subject), O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK));
-    return write_all(file.get(), as_bytes(text));
+    FERRY_TRY(write_all(file.get(), as_bytes(text)));
+    // An allocation's script does not outlast its host's loss of power.
+    return allocation.empty()
+               ? image::sync_files({path_of(allocation, subject), agent::ferry_home()})
+               : Result<>();
   });
 }
 

@@ -46,6 +46,9 @@ struct DrainedNode {
 struct DrainRecord {
   std::map<std::string, DrainedNode> nodes;
   Heirs moved;  // for this working directory
+  // Since a job last had the node.
+  std::map<std::string, std::set<JobId>> jobs_that_left;
+  std::map<std::string, NodeNames> all_heirs;
 };
 
 // Its start tells it from a later process with the same pid.
@@ -78,9 +81,13 @@ DrainRecord read_drains(const std::string& name) {
   for (const std::string_view line : split(text, "\n")) {
     const auto fields = split(line, " ");
     const std::vector<std::string> words(fields.begin(), fields.end());
-    if (words.size() == 2 && words[0] == "back") record.nodes.erase(words[1]);
+    if (words.size() == 2 && words[0] == "back") {
+      record.nodes.erase(words[1]);
+      record.jobs_that_left.erase(words[1]);
+      record.all_heirs.erase(words[1]);
+    }
     if (words.size() == 3 && words[0] == "heir" && record.nodes.contains(words[1]))
-      record.nodes[words[1]].heir = words[2];
+      record.all_heirs[words[1]].insert(record.nodes[words[1]].heir = words[2]);
     if (words.size() == 3 && words[0] == "gone" && record.nodes.contains(words[1])) {
       DrainedNode& node = record.nodes[words[1]];
       node.is_gone |= std::to_string(node.job) == words[2] && !node.heir.empty();
@@ -97,6 +104,7 @@ DrainRecord read_drains(const std::string& name) {
           .kind = words[0],
           .address = {words[2], parse_number<std::uint16_t>(words[3]).value_or(0)},
           .job = parse_number<JobId>(words[4]).value_or(0)};
+      record.jobs_that_left[words[1]].insert(record.nodes[words[1]].job);
     }
   }
   return record;
@@ -177,6 +185,19 @@ Heirs find_closed(const DrainRecord& record, const NodeNames& candidates, Launch
   Heirs heirs;
   for (const std::string& name : closed) heirs[name] = record.nodes.at(name).heir;
   return heirs;
+}
+
+// Each such heir has the other jobs' files too, as they were when they left.
+Result<> check_has_one_heir(const DrainRecord& record, const std::string& node) {
+  const auto heirs = record.all_heirs.find(node);
+  const auto jobs = record.jobs_that_left.find(node);
+  if (heirs == record.all_heirs.end() || heirs->second.size() < 2 ||
+      jobs == record.jobs_that_left.end() || jobs->second.size() < 2)
+    return {};
+  return fail(
+      "several jobs have taken the local files of {} along, to {}; name the one of those that has "
+      "this job's in its place",
+      node, fmt::join(heirs->second, " and "));
 }
 
 bool have_files_left(const protocol::NodeSpec& node, const protocol::home::StoreEntries& stores) {
@@ -308,11 +329,11 @@ void avoid_drained_nodes_of_allocation() {
   note_avoided(allocation, find_closed(record, candidates, Launcher::slurm));
 }
 
-void avoid_drained_hosts(Nodes& nodes) {
+Result<> avoid_drained_hosts(Nodes& nodes) {
   DrainRecord record = read_drains(no_allocation);
   if (nodes.spares == 0)
     std::erase_if(record.nodes, [](const auto& node) { return !node.second.is_gone; });
-  if (record.nodes.empty() && record.moved.empty()) return;
+  if (record.nodes.empty() && record.moved.empty()) return {};
   NodeNames listed;
   for (const Host& host : nodes.hosts) listed.insert(host.name);
   const Heirs closed = find_closed(record, listed, nodes.launcher);
@@ -320,7 +341,10 @@ void avoid_drained_hosts(Nodes& nodes) {
   for (const Host& host : std::span(nodes.hosts).first(nodes.hosts.size() - nodes.spares)) {
     const std::string place = host.name;
     std::string heir = record.moved.contains(place) ? record.moved.at(place) : place;
-    for (NodeNames seen; closed.contains(heir) && seen.insert(heir).second;) heir = closed.at(heir);
+    for (NodeNames seen; closed.contains(heir) && seen.insert(heir).second;) {
+      FERRY_TRY(check_has_one_heir(record, heir));
+      heir = closed.at(heir);
+    }
     if (heir == place && record.moved.contains(place)) nodes.heirs_of_drained[place] = place;
     const auto spare = std::ranges::find(spares, heir, &Host::name);
     if (spare == spares.end()) {
@@ -352,6 +376,7 @@ void avoid_drained_hosts(Nodes& nodes) {
   for (std::vector<Host>& own : nodes.of_parts) {
     if (!std::ranges::all_of(own, is_left_out)) std::erase_if(own, is_left_out);
   }
+  return {};
 }
 
 void note_launch_on_heirs(const protocol::JobSpec& spec, const Heirs& substitutes) {

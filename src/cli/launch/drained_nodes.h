@@ -40,7 +40,7 @@ void note_gone_hosts(const protocol::AgentOptions& agents, JobId job,
 void avoid_drained_nodes_of_allocation();
 
 // Elsewhere, each changes places with its heir, and is left out unless it is fit to be a spare.
-void avoid_drained_hosts(Nodes& nodes);
+Result<> avoid_drained_hosts(Nodes& nodes);
 void note_launch_on_heirs(const protocol::JobSpec& spec, const Heirs& substitutes);
 
 }  // namespace ferry::cli

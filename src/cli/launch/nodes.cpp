@@ -402,7 +402,7 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
   if (!gone.empty()) FERRY_TRY(replace_gone_nodes(nodes, places, gone, excluded));
   if (rank_file.empty() && (nodes.launcher == Launcher::ssh || nodes.launcher == Launcher::none)) {
     FERRY_TRY(follow_released_hosts(nodes));
-    avoid_drained_hosts(nodes);
+    FERRY_TRY(avoid_drained_hosts(nodes));
   }
   const std::uint32_t tasks =
       count_tasks(left_out) +

@@ -52,20 +52,71 @@ void substitute(std::vector<Host>& hosts, const Successors& successors) {
   }
 }
 
+std::vector<std::string> names_after(std::vector<Host> hosts, const Successors& successors) {
+  substitute(hosts, successors);
+  std::vector<std::string> names;
+  for (const Host& host : hosts) names.push_back(host.name);
+  return names;
+}
+
+// A list of hosts, and what a line of the record has made of it.
+using Step = std::pair<std::vector<Host>, Successors>;
+
+// Runs that went on side by side may each have a successor for one host. Each of those has the
+// other runs' files too, as they were when they left.
+Result<> check_agrees(const std::vector<Step>& steps, const Successors& successors) {
+  for (const auto& [hosts, followed] : steps) {
+    if (!is_same_line(hosts, successors)) continue;
+    const auto ones = names_after(hosts, followed);
+    const auto others = names_after(hosts, successors);
+    for (std::size_t i = 0; i < hosts.size(); ++i) {
+      if (ones[i] == others[i] || ones[i] == hosts[i].name || others[i] == hosts[i].name ||
+          ones[i] == no_successor || others[i] == no_successor)
+        continue;
+      return fail(
+          "earlier jobs have taken the local files of {} along, to {} and {}; name the one of "
+          "those that has this job's in its place",
+          hosts[i].name, ones[i], others[i]);
+    }
+  }
+  return {};
+}
+
+// The borrowed machine that has the place of `first`, or else the spare that has got its files.
+std::optional<NodeId> find_successor(const protocol::JobSpec& spec, const std::string& first,
+                                     const protocol::home::StoreEntries& stores) {
+  if (const std::optional<NodeId> home = protocol::borrow::home_of(spec, first)) return home;
+  std::set<std::string> heirs;
+  for (const protocol::home::StoreEntry& store : stores) {
+    if (store.first_node == first && !store.left.heir.empty()) heirs.insert(store.left.heir);
+  }
+  for (NodeId node = 0; node < spec.node_count() && heirs.size() == 1; ++node) {
+    if (heirs.contains(spec.nodes[node].name) && std::ranges::count(spec.first_nodes, node) == 0 &&
+        std::ranges::none_of(stores, [&](const auto& other) {
+          return heirs.contains(other.left.heir) && other.first_node != first;
+        }))
+      return node;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 // Only a standing agent keeps its port.
-void note_released_hosts(const protocol::JobSpec& spec) {
+void note_released_hosts(const protocol::JobSpec& spec,
+                         const protocol::home::StoreEntries& stores) {
   const Launcher launcher = spec.agents.launcher;
   if (spec.rejoin_config.release_command.empty() || launcher == Launcher::stand_in ||
       spec.count_replacements() == 0)
     return;
   std::string line = own_script();
+  std::set<NodeId> taken;  // the places with ranks come before the spares
   for (const protocol::NodeSpec& place : spec.nodes) {
     const std::string& first = protocol::borrow::first_machine_of(place);
     if (first.empty()) continue;
-    const std::optional<NodeId> home = protocol::borrow::home_of(spec, first);
-    const protocol::NodeSpec now = home ? spec.nodes[*home] : protocol::NodeSpec{no_successor};
+    const std::optional<NodeId> home = find_successor(spec, first, stores);
+    const protocol::NodeSpec now =
+        home && taken.insert(*home).second ? spec.nodes[*home] : protocol::NodeSpec{no_successor};
     line += fmt::format(" {} {} {}@{} {}", first, now.name, now.user, now.address.host,
                         launcher == Launcher::none ? now.address.port : 0);
   }
@@ -78,11 +129,16 @@ Result<> follow_released_hosts(Nodes& nodes) {
   const std::string cure = fmt::format(
       "to use the list of hosts as it is written, remove {}/released-nodes", agent::ferry_home());
   const std::vector<Host> written = nodes.hosts;
+  std::vector<Step> steps;
   for (const std::string_view line : split(text, "\n")) {
     const std::vector<std::string_view> words = split(line, " ");
     if (words.empty() || !is_own_script(words[0])) continue;
     const Successors successors = parse_successors(std::span(words).subspan(1));
-    if (!is_same_line(nodes.hosts, successors)) continue;
+    if (!is_same_line(nodes.hosts, successors)) {
+      FERRY_TRY(check_agrees(steps, successors));
+      continue;
+    }
+    steps.emplace_back(nodes.hosts, successors);
     substitute(nodes.hosts, successors);
     for (std::vector<Host>& own : nodes.of_parts) substitute(own, successors);
   }

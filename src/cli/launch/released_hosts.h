@@ -3,10 +3,12 @@
 #pragma once
 
 #include "cli/launch/nodes.h"
+#include "protocol/home/store_table.h"
 
 namespace ferry::cli {
 
-void note_released_hosts(const protocol::JobSpec& spec);  // at the job's end
+void note_released_hosts(const protocol::JobSpec& spec,
+                         const protocol::home::StoreEntries& stores);  // at the job's end
 
 // Puts each successor in its host's place. An error if a host has none.
 Result<> follow_released_hosts(Nodes& nodes);
