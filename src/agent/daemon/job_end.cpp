@@ -78,6 +78,9 @@ void Job::Parts::end() {
 
 void Job::Parts::leave_if_finished() {
   if (!ending || leaving || ranks.any_alive()) return;
+  // A rank that this node has voted for may yet arrive, and must then get its SIGTERM.
+  if (moves.has_arrivals() && Clock::now() < arrivals_awaited_until)
+    return arrivals_timer.after(timeouts::rank_end_poll_interval, [this] { leave_if_finished(); });
   if (!has_tried_home && !moves.stores().empty()) return bring_files_home();
   home_service.note_ranks_gone(spec.id);
   if (!output.settled()) return;
