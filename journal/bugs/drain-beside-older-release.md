@@ -11,3 +11,5 @@
 **Test.** `returns/drain-beside-old-jobs`, `returns/node-of-two-releases-never-drains`. Both need `OLD_FERRY`.
 
 **Found by.** An independent tester (a model).
+
+**Since 0.5.0,** what served only running jobs of 0.2.0 is deleted: the search for such agents on the loopback interface, the older name of the note of a drained boot, and their two cases. Stores of that release still open.
