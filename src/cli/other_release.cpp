@@ -44,13 +44,12 @@ bool answers_in_other_release(const Contact& job) {
   return is_of_other_release(job) && ask_status(job, Clock::now() + timeouts::agent_ping / 2);
 }
 
-bool has_ended_in_other_release(const Contact& job) try {
-  const Result<std::string> text = ask_status(job, Clock::now() + timeouts::status_any);
-  if (!text) return false;
-  const Json state = Json::parse(*text).at("state");
+Result<bool> has_ended_in_other_release(const Contact& job) try {
+  const std::string text = FERRY_TRY(ask_status(job, Clock::now() + timeouts::status_any));
+  const Json state = Json::parse(text).at("state");
   return state == "finished" || state == "failed";
-} catch (const Json::exception&) {
-  return false;
+} catch (const Json::exception& error) {
+  return fail("cannot read its status: {}", error.what());
 }
 
 Result<bool> is_drained_in_other_release(const Contact& job, NodeId node, Instant limit) try {

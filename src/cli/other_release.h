@@ -10,7 +10,7 @@ bool is_served_by_other_release(const Contact& job, Instant limit = never);
 
 // As `ferry status` of the job's own release says.
 bool answers_in_other_release(const Contact& job);
-bool has_ended_in_other_release(const Contact& job);
+Result<bool> has_ended_in_other_release(const Contact& job);
 Result<bool> is_drained_in_other_release(const Contact& job, NodeId node, Instant limit);
 
 }  // namespace ferry::cli

@@ -401,8 +401,12 @@ JobState state_of_job(JobId job, const StoreTable& stores) {
       contact = with_key(contact).value_or(contact);
       serving = ping(contact, contact.all_nodes());
     }
-    if (!serving && is_served_by_other_release(contact))
-      return has_ended_in_other_release(contact) ? JobState::ending : JobState::running;
+    if (!serving && is_served_by_other_release(contact)) {
+      // A standing agent of that release refuses this one, whether or not it serves the job.
+      const Result<bool> has_ended = has_ended_in_other_release(contact);
+      if (!has_ended) return JobState::in_doubt;
+      return *has_ended ? JobState::ending : JobState::running;
+    }
     if (!serving) continue;
     if (serving->has_ended) return JobState::ending;
     return !serving->misses_ranks || do_ranks_run_on_holders(contact, stores) ? JobState::running

@@ -8,7 +8,10 @@
 #include "agent/home/store_log.h"
 #include "cli/home/recorded_job.h"
 #include "image/local/early_list.h"
+#include "image/local/in_time.h"
 #include "image/wire.h"
+#include "net/loopback.h"
+#include "net/name_cache.h"
 
 namespace ferry::cli {
 namespace {
@@ -34,7 +37,17 @@ std::optional<NodeId> find_first_node(const protocol::JobSpec& spec, const std::
     const protocol::NodeSpec& machine = spec.nodes[node];
     if (machine.name == name || machine.address.host == name) return node;
   }
-  return std::nullopt;
+  // The line may give the machine another name.
+  const auto by_address = [nodes = spec.nodes,
+                           first = std::set(spec.first_nodes.begin(), spec.first_nodes.end()),
+                           name]() -> Result<std::optional<NodeId>> {
+    const Result<std::string> ip = net::look_up_now(name);
+    if (!ip || net::is_loopback_ip(*ip)) return std::nullopt;
+    const auto node = std::ranges::find_if(
+        first, [&](NodeId each) { return net::look_up_now(nodes[each].address.host) == ip; });
+    return node != first.end() ? std::optional(*node) : std::nullopt;
+  };
+  return image::local::in_time(by_address).value_or(std::nullopt);
 }
 
 Result<> check_machine(const protocol::JobSpec& spec, NodeId node, const StoreEntry& store) {
