@@ -55,6 +55,7 @@ void substitute(std::vector<Host>& hosts, const Successors& successors) {
 std::vector<std::string> names_after(std::vector<Host> hosts, const Successors& successors) {
   substitute(hosts, successors);
   std::vector<std::string> names;
+  names.reserve(hosts.size());
   for (const Host& host : hosts) names.push_back(host.name);
   return names;
 }
