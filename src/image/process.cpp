@@ -89,6 +89,7 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
   keeper::Orders orders{.arguments = launch.arguments,
                         .environment = launch.environment,
                         .working_directory = launch.working_directory,
+                        .falls_back_to_tmp = launch.falls_back_to_tmp,
                         .descriptor_limit = first_descriptor_limit(),
                         .umask = launch.umask,
                         .limits = launch.limits};

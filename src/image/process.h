@@ -46,6 +46,7 @@ struct Launch {
   std::vector<std::string> arguments;  // the first is looked up in the environment's PATH
   std::vector<std::string> environment;
   std::string working_directory;
+  bool falls_back_to_tmp = false;
   std::optional<std::uint32_t> umask;  // by default this process's
   std::vector<ResourceLimit> limits;
   std::uint64_t job = 0;  // with `index`, chooses a pid that no other process of the job has

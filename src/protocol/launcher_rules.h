@@ -40,6 +40,7 @@ struct LauncherRules {
   // How many writes the job outlasts once the reader of its output has gone. Empty for all.
   std::optional<std::uint32_t> dropped_writes_max;
   bool output_is_terminal = false;
+  bool falls_back_to_tmp = false;    // a rank that cannot enter its working directory starts there
   bool all_ranks_get_input = false;  // and not only rank 0
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/timeouts/health.h"
+#include "scheduler/members.h"
 
 namespace ferry::agent {
 namespace {
@@ -15,6 +16,14 @@ bool wants_to_go_on(const protocol::NodeView& node, bool may_come_back, bool is_
   if (node.report.quitting) return may_come_back && is_standing && node.report.ranks.empty();
   return node.in_touch || node.report.incarnation == 0 || !node.report.ranks.empty() ||
          (may_come_back && node.report.cordon == protocol::Cordon::open);
+}
+
+// The script cannot outlast this node, so Slurm's signal is a warning or the job's end, and no
+// notice. The node must stay to take its files back.
+bool is_for_whole_script(const Context& context, Ranks& ranks) {
+  const auto& signals = ranks.step_signals().own();
+  return context.spec.nodes[context.self].runs_batch_script && signals &&
+         signals->of(SIGTERM) > 0 && !scheduler::allocation_of_ferry_sbatch().empty();
 }
 
 }  // namespace
@@ -30,6 +39,7 @@ DrainOnSigterm::DrainOnSigterm(Context& context, Ranks& ranks, Tree& tree, Moves
       next_check_(context.loop) {
   moves.cordon({Holder::sigterm});
   tree.report_now();
+  if (is_for_whole_script(context, ranks)) return;
   next_drain_.after(timeouts::sigterm_check_interval, [this] { drain(); });
   next_check_.every(timeouts::sigterm_check_interval, [this] { check(); });
 }

@@ -70,6 +70,7 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank, const protoco
   return {.arguments = spec.program_of(rank).arguments,
           .environment = environment_of(spec, rank, seat),
           .working_directory = spec.part_of(rank).working_directory,
+          .falls_back_to_tmp = spec.rules.falls_back_to_tmp,
           .umask = spec.part_of(rank).umask,
           .limits = spec.part_of(rank).limits,
           .job = spec.id,

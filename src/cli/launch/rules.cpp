@@ -31,7 +31,8 @@ LauncherRules rules_of_srun(const RunOptions& options, const scheduler::StepSett
       .after_mpi = lone_failure,
       .has_highest_status = true,
       .grace_at_time_limit = std::max(site.kill_wait, timeouts::slurm_kill_wait),
-      .output_is_terminal = options.is_unbuffered};
+      .output_is_terminal = options.is_unbuffered,
+      .falls_back_to_tmp = true};
 }
 
 scheduler::StepSettings settings_of_site(protocol::Launcher launcher) {

@@ -133,11 +133,18 @@ std::vector<std::string> with_own_pid(std::vector<std::string> environment) {
   return environment;
 }
 
+Result<> enter_working_directory(const Orders& orders) {
+  if (orders.working_directory.empty() || chdir(orders.working_directory.c_str()) == 0) return {};
+  // The error number is dropped, because it would be mistaken for that of a missing program.
+  auto failure = fail("cannot enter {}: {}", orders.working_directory, std::strerror(errno));
+  if (!orders.falls_back_to_tmp || chdir("/tmp") != 0) return failure;
+  dprintf(STDERR_FILENO, "ferry: %s; the task starts in /tmp, as under srun\n",
+          failure.value().message.c_str());
+  return {};
+}
+
 Result<> execute(const Orders& orders) {
-  if (!orders.working_directory.empty() && chdir(orders.working_directory.c_str()) != 0) {
-    // The error number is dropped, because it would be mistaken for that of a missing program.
-    return fail("cannot enter {}: {}", orders.working_directory, std::strerror(errno));
-  }
+  FERRY_TRY(enter_working_directory(orders));
   set_descriptor_limit(orders.descriptor_limit);
   if (orders.umask) umask(*orders.umask);
   for (const ResourceLimit& limit : orders.limits) set_soft_limit(limit);

@@ -54,6 +54,7 @@ struct Orders {
   std::vector<std::string> arguments;  // none: a restore target, which sleeps until it is traced
   std::vector<std::string> environment;
   std::string working_directory;
+  bool falls_back_to_tmp = false;
   // Made by the keeper, so that it is removed however the host ends. Only without namespaces.
   std::string scratch_directory;
   std::vector<std::int32_t> external_fd_numbers;
