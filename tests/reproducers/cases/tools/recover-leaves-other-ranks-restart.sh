@@ -19,9 +19,9 @@ CONTROL or site.n2.boot()
 statuses.append(site.head.ferry("recover")[0])
 job = start()
 for rank in 0, 1:
-    job.try_rank(rank, "cat restart", 10)
+    job.try_rank(rank, f"sed 's/^/read by {rank}: /' restart", 10)
 statuses.append(job.end())
-read = [line for line in job.output().splitlines() if line.startswith("rank")]
-read == ["rank 0, day 1", "rank 1, day 9"] or fail(f"the job, recover and the next job exit {statuses}, and its ranks read {read}")
+read = sorted(line for line in job.output().splitlines() if line.startswith("read by"))
+read == ["read by 0: rank 0, day 1", "read by 1: rank 1, day 9"] or fail(f"the job, recover and the next job exit {statuses}, and its ranks read {read}")
 ok()
 END
