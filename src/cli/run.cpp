@@ -320,6 +320,7 @@ Result<Plan> plan_job(const RunArguments& options) {
   if (!plan.spec.agents.components.empty() && (options.hand_back || options.rejoin == "auto"))
     return fail("--hand-back and --rejoin auto cannot go with a heterogeneous job; drop them");
   plan.spec.rejoin_config = FERRY_TRY(plan_rejoin_config(options, plan.launcher));
+  plan.spec.rejoin_config.ends_with_script = !scheduler::allocation_of_ferry_sbatch().empty();
   if (plan.launcher == Launcher::slurm) scheduler::note_terms_of_allocation(plan.spec);
   FERRY_TRY(seat_on_members(plan));
   // A node that states no slots would have room for every drain, and nothing would be borrowed.

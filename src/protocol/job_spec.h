@@ -149,6 +149,7 @@ struct RejoinConfig {
   bool borrows = false;        // a drain that has no room waits for `ferry watch` to get a machine
   std::string borrow_command;  // empty if Slurm lends the machines
   std::string release_command;
+  bool ends_with_script = false;  // of `ferry sbatch`, whose other allocations end with the first
 };
 
 // The source from which a launcher reads rank 0's input. It is described so that the next launcher

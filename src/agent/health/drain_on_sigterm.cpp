@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "base/timeouts/health.h"
-#include "scheduler/members.h"
 
 namespace ferry::agent {
 namespace {
@@ -23,7 +22,7 @@ bool wants_to_go_on(const protocol::NodeView& node, bool may_come_back, bool is_
 bool is_for_whole_script(const Context& context, Ranks& ranks) {
   const auto& signals = ranks.step_signals().own();
   return context.spec.nodes[context.self].runs_batch_script && signals &&
-         signals->of(SIGTERM) > 0 && !scheduler::allocation_of_ferry_sbatch().empty();
+         signals->of(SIGTERM) > 0 && context.spec.rejoin_config.ends_with_script;
 }
 
 }  // namespace

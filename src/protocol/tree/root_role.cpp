@@ -74,7 +74,7 @@ void RootRole::number_step_signals() {
   numbered_through_ = state_.table.sequence();
   const bool is_transient = !is_whole && job_monitor_->term() < state_.timing.silence;
   state_.merge(StepSignalLog{
-      count_job_signals(state_.table, is_transient),
+      count_job_signals(state_.table, is_transient, state_.spec.rejoin_config.ends_with_script),
       is_whole ? find_settled(state_.table, state_.facts.step_signals.sent) : SignalCounts()});
 }
 

@@ -48,11 +48,12 @@ bool StepSignalLog::merge(const StepSignalLog& other) {
 }
 
 // Slurm also sends SIGTERM to a single node that leaves the allocation, and to an allocation that
-// all ranks have left. Every other signal goes to all nodes.
-SignalCounts count_job_signals(const NodeTable& table, bool is_transient) {
+// all ranks have left, which a job may outlast. Every other signal goes to all nodes.
+SignalCounts count_job_signals(const NodeTable& table, bool is_transient, bool ends_with_script) {
   Tally tally = tally_agents_in_touch(table);
   if (tally.most.of(SIGTERM) > 0)
-    tally.most.by_number[SIGTERM] = tally.has_ranks && !is_transient ? *tally.fewest_sigterms : 0;
+    tally.most.by_number[SIGTERM] =
+        (tally.has_ranks || ends_with_script) && !is_transient ? *tally.fewest_sigterms : 0;
   return tally.most;
 }
 

@@ -31,7 +31,7 @@ class NodeTable;
 
 // What the agents that are in touch have had. A part of the tree that is only being rebuilt, and so
 // `is_transient`, cannot tell whether the others have had a SIGTERM too.
-SignalCounts count_job_signals(const NodeTable& table, bool is_transient);
+SignalCounts count_job_signals(const NodeTable& table, bool is_transient, bool ends_with_script);
 
 // The counts of `sent` that are beyond those of every agent in touch, if any of them counts.
 SignalCounts find_settled(const NodeTable& table, const SignalCounts& sent);
