@@ -25,7 +25,7 @@ SAVE = """
 os.pwrite(restart, b"{letter}" * {size}, 0); os.fsync(restart); os.fsync(log.fileno())
 print("saved", flush=True)"""
 CALLS = [
-    "os.stat('log.0')",
+    "os.stat('restart.0')",
     "glob.glob('log.*')",
     "pwd.getpwuid(0)",
     "socket.getaddrinfo('localhost', 0)",
