@@ -12,7 +12,7 @@
 #include "image/source/local_files.h"
 #include "image/threads/attributes.h"
 #include "image/threads/clocks.h"
-#include "image/threads/cpu_times.h"
+#include "image/threads/cpu_history.h"
 #include "image/threads/thread.h"
 
 namespace ferry::image {
@@ -34,7 +34,7 @@ struct Image {
   PendingSignals pending_signals;
   Timers timers;
   Attributes attributes;
-  CpuTimes cpu_times;
+  CpuHistory cpu_times;
   std::optional<KnownFiles> known_files;
   ClockReadings frozen_at;
   Properties inherited;  // at the source

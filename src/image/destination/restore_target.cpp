@@ -125,7 +125,7 @@ Result<> RestoreTarget::change_layout(const Layout& layout, const Ranges& kept,
 Result<int> RestoreTarget::fork_twin(const Image& snapshot, int fd_socket) {
   const Layout unsealed{.vdso = snapshot.resources.layout.vdso};
   FERRY_TRY(place_vdso(tracee_, unsealed, snapshot.mm_fields.vdso, parked_vdso_));
-  FERRY_TRY(memory().store(stub::cpu_times, snapshot.cpu_times));
+  FERRY_TRY(store_cpu_history(memory(), snapshot.cpu_times));
   MmFields mm_fields = snapshot.mm_fields;
   mm_fields.executable.reset();
   Calls calls(tracee_);
@@ -188,7 +188,7 @@ Result<> RestoreTarget::finish_address_space(const Image& image, const FileResto
   calls.add("keep the CPU times from its children", SYS_madvise, stub::cpu_times,
             stub::call_table - stub::cpu_times, MADV_WIPEONFORK);
   FERRY_TRY(calls.run());
-  return memory().store(stub::cpu_times, image.cpu_times);
+  return store_cpu_history(memory(), image.cpu_times);
 }
 
 Result<> RestoreTarget::start_threads(const Image& image, const NodeMap& node_map) {

@@ -3,13 +3,13 @@
 namespace ferry::image {
 namespace {
 
-void renew_threads(CpuTimes& times, const std::vector<Thread>& threads) {
+void renew_threads(CpuHistory& times, const std::vector<Thread>& threads) {
   const auto earlier = std::exchange(times.threads, {});
-  for (std::size_t i = 0; i < std::min(threads.size(), times.threads.size()); ++i) {
-    CpuTimes::OfThread& entry = times.threads[i] = CpuTimes::find(earlier, threads[i].id);
-    entry.id = threads[i].id;
-    entry.used += threads[i].cpu_time;
-    entry.usage += threads[i].usage;
+  for (const Thread& thread : threads) {
+    CpuTimes::OfThread& entry = times.threads.emplace_back(CpuTimes::find(earlier, thread.id));
+    entry.id = thread.id;
+    entry.used += thread.cpu_time;
+    entry.usage += thread.usage;
   }
 }
 
@@ -27,9 +27,8 @@ Result<UsageHere> capture_cpu_times(Tracee& tracee, Image& image) {
   UsageHere here{to_duration(calls.fetch<timespec>(total)),
                  ResourceUsage::from(calls.fetch<rusage>(usage))};
   const ResourceUsage by_children = ResourceUsage::from(calls.fetch<rusage>(children));
-  CpuTimes& times = image.cpu_times = FERRY_TRY(tracee.memory().load<CpuTimes>(stub::cpu_times));
+  CpuHistory& times = image.cpu_times = FERRY_TRY(load_cpu_history(tracee.memory()));
   ++times.moves;
-  times.mark = CpuTimes::valid;
   times.total += here.own_time;
   times.own += here.with_children;
   times.children += by_children;
@@ -38,13 +37,11 @@ Result<UsageHere> capture_cpu_times(Tracee& tracee, Image& image) {
   return here;
 }
 
-void renew_process_clocks(CpuTimes& times, const std::map<std::int32_t, Duration>& used_here) {
-  static_assert(std::tuple_size_v<decltype(times.processes)> >= tree_processes_max);
+void renew_process_clocks(CpuHistory& times, const std::map<std::int32_t, Duration>& used_here) {
+  static_assert(std::tuple_size_v<decltype(CpuTimes::processes)> >= tree_processes_max);
   const auto earlier = std::exchange(times.processes, {});
-  std::ranges::transform(used_here, times.processes.begin(), [&](const auto& process) {
-    return CpuTimes::OfProcess{process.first,
-                               CpuTimes::find(earlier, process.first).used + process.second};
-  });
+  for (const auto& [pid, used] : used_here)
+    times.processes.push_back({pid, CpuTimes::find(earlier, pid).used + used});
 }
 
 }  // namespace ferry::image

@@ -15,6 +15,6 @@ struct UsageHere {
 Result<UsageHere> capture_cpu_times(Tracee& tracee, Image& image);
 
 // `used_here` has each process of the tree.
-void renew_process_clocks(CpuTimes& times, const std::map<std::int32_t, Duration>& used_here);
+void renew_process_clocks(CpuHistory& times, const std::map<std::int32_t, Duration>& used_here);
 
 }  // namespace ferry::image

@@ -15,16 +15,14 @@ namespace {
 using UsageByPid = std::map<std::int32_t, ResourceUsage>;
 
 // `children` has each present child's usage on this host.
-void renew_moved_children(CpuTimes& times, UsageByPid children) {
+void renew_moved_children(CpuHistory& times, UsageByPid children) {
   for (const CpuTimes::OfChild& child : std::exchange(times.moved_children, {})) {
-    if (child.pid == 0) break;
     const bool is_present = child.reaped_pid != child.pid && children.contains(child.pid);
     (is_present ? children[child.pid] : times.children) += child.used;
   }
-  static_assert(std::tuple_size_v<decltype(times.moved_children)> >= tree_processes_max);
-  std::ranges::transform(children, times.moved_children.begin(), [](const auto& child) {
-    return CpuTimes::OfChild{.pid = child.first, .used = child.second};
-  });
+  static_assert(std::tuple_size_v<decltype(CpuTimes::moved_children)> >= tree_processes_max);
+  for (const auto& [pid, used] : children)
+    times.moved_children.push_back({.pid = pid, .used = used});
 }
 
 // The kernel confirms a signal to a process that is ending, and drops it. Most of that time goes

@@ -80,9 +80,9 @@ struct CpuTimes {
   OfThread of_thread(std::int64_t id) const { return find(threads, id); }
   OfProcess of_process(std::int64_t id) const { return find(processes, id); }
 
-  template <class Entry, std::size_t size>
-  static Entry find(const std::array<Entry, size>& list, std::int64_t id) {
-    for (const Entry& entry : list) {
+  template <class List>
+  static List::value_type find(const List& list, std::int64_t id) {
+    for (const auto& entry : list) {
       if (entry.id == id || entry.id == 0) return entry;
     }
     return {};
