@@ -14,4 +14,4 @@
 
 ## What is left
 
-Under a tighter limit, or with more ranks, the address space can still run out. An allocation on the event loop then aborts the agent.
+Under a tighter limit, or with more ranks, the address space can still run out. That [costs only the drain](drain-without-address-space.md).

@@ -5,10 +5,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <thread>
-
-#include "base/catching.h"
 #include "base/codec.h"
+#include "base/detached.h"
 #include "base/fd.h"
 #include "base/installation.h"
 #include "base/log.h"
@@ -33,10 +31,8 @@ Result<pid_t> start_watch_for_stop(const Contact& contact, Incarnation launcher)
 void hand_stop_over(const Contact& contact, Incarnation launcher) {
   const Result<pid_t> pid = start_watch_for_stop(contact, launcher);
   if (!pid) return say("cannot keep the order to stop: {}", pid.error().message);
-  std::ignore = catching([&] {  // a standing agent outlasts it
-    std::thread(waitpid, *pid, nullptr, 0).detach();
-    return Result<>();
-  });
+  // A standing agent outlasts it.
+  std::ignore = run_detached([watch = *pid] { waitpid(watch, nullptr, 0); });
 }
 
 }  // namespace ferry::agent

@@ -3,8 +3,8 @@
 #include <future>
 
 #include "base/catching.h"
+#include "base/detached.h"
 #include "base/hang_watch.h"
-#include "base/thread_without_signals.h"
 #include "base/timeouts/file_systems.h"
 
 namespace ferry::agent {
@@ -30,8 +30,7 @@ bool run_unless_blocked(std::function<void()> work) {
     --unfinished_looks;
   });
   const std::future<void> end = task.get_future();
-  if (!catching([&] { return start_thread_without_signals(std::move(task)).detach(), Result<>(); }))
-    return false;
+  if (!run_detached(std::move(task))) return false;
   while (end.wait_for(timeouts::blocked_look_interval) != std::future_status::ready) {
     if (watch->look().looks * timeouts::blocked_look_interval >= limit) return false;
   }

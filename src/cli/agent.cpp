@@ -8,6 +8,7 @@
 #include <csignal>
 #include <thread>
 
+#include "agent/address_reserve.h"
 #include "agent/boot.h"
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
@@ -179,6 +180,7 @@ Result<int> serve(const AgentArguments& options) {
 
   using Lifetime = agent::Daemon::Lifetime;
   net::Loop loop;
+  const agent::AddressReserve reserve(loop);
   std::optional<agent::Daemon> node(std::in_place, loop, std::move(socket), key,
                                     options.one_job ? Lifetime::one_job : Lifetime::standing, name);
   bool has_had_sigterm = false;

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <utility>
 
-#include "base/thread_without_signals.h"
+#include "base/detached.h"
 
 namespace ferry::net {
 
@@ -48,11 +48,9 @@ Worker::Worker(Loop& loop, ThreadStart when) : state_(std::make_shared<State>())
 
 Result<> Worker::start() {
   if (has_thread_) return {};
-  return catching([this] {
-    start_thread_without_signals([state = state_] { state->serve(); }).detach();
-    has_thread_ = true;
-    return Result<>();
-  });
+  FERRY_TRY(run_detached([state = state_] { state->serve(); }));
+  has_thread_ = true;
+  return {};
 }
 
 Worker::~Worker() {

@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/catching.h"
-#include "base/thread_without_signals.h"
+#include "base/detached.h"
 
 namespace ferry::agent {
 namespace {
@@ -86,13 +85,8 @@ StreamPool::Lane StreamPool::stand_ins(Rank rank) {
 
 void StreamPool::offer(Lane& lane) {
   if (side_ == Side::destination) {
-    const Result<> started = catching([&] {
-      start_thread_without_signals([self = shared_from_this(), &lane] {
-        self->await_next_rank(lane);
-      }).detach();
-      return Result<>();
-    });
-    if (!started) cancel_lane(lane);
+    if (!run_detached([self = shared_from_this(), &lane] { self->await_next_rank(lane); }))
+      cancel_lane(lane);
   } else if (waiting_.empty()) {
     free_.push_back(&lane);
   } else {

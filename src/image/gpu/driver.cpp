@@ -8,12 +8,13 @@
 #include <mutex>
 
 #include "base/codec.h"
+#include "base/detached.h"
 #include "base/hang_watch.h"
 #include "base/installation.h"
+#include "base/log.h"
 #include "base/packet.h"
 #include "base/refusal.h"
 #include "base/spawn.h"
-#include "base/thread_without_signals.h"
 #include "base/timeouts/gpu.h"
 
 namespace ferry::image::gpu {
@@ -53,9 +54,8 @@ void Driver::end_helper() {
   if (pid_ == 0) return;
   socket_.reset();
   kill(pid_, SIGKILL);
-  start_thread_without_signals([pid = std::exchange(pid_, 0)] {
-    waitpid(pid, nullptr, 0);
-  }).detach();
+  const auto reaped = run_detached([pid = std::exchange(pid_, 0)] { waitpid(pid, nullptr, 0); });
+  if (!reaped) log_warning("ferry-gpu stays as a zombie: {}", reaped.error().message);
 }
 
 Result<Survey> survey_node(Duration age_max) {

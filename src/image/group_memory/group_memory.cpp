@@ -8,7 +8,7 @@
 #include <charconv>
 #include <ranges>
 
-#include "base/thread_without_signals.h"
+#include "base/detached.h"
 #include "image/trace/stub.h"
 
 namespace ferry::image {
@@ -45,7 +45,7 @@ Result<GroupMemoryPtr> GroupMemory::create(GroupMemoryId id, std::uint64_t bytes
 // The last close frees the pages. That can take seconds, and the caller may be an event loop.
 GroupMemory::~GroupMemory() {
   if (used_bytes() > freed_at_once_bytes_max)
-    start_thread_without_signals([file = std::move(file_)] {}).detach();
+    std::ignore = run_detached([file = std::move(file_)] {});  // which closes it in any case
 }
 
 std::uint64_t GroupMemory::used_bytes() const {

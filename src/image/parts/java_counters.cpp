@@ -7,8 +7,8 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 
-#include <thread>
-
+#include "base/detached.h"
+#include "base/log.h"
 #include "image/arriving_rank.h"
 #include "image/borrow.h"
 #include "image/leaving_rank.h"
@@ -82,9 +82,10 @@ class JavaCountersDestination : public DestinationPart {
   void keep() override {
     for (Fd& file : std::exchange(files_, {})) {
       if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) continue;
-      std::thread([held = std::move(file)] {
+      const Result<> awaited = run_detached([held = std::move(file)] {
         while (flock(held.get(), LOCK_EX) != 0 && errno == EINTR) continue;
-      }).detach();
+      });
+      if (!awaited) log_warning("Java's counters stay unlocked: {}", awaited.error().message);
     }
   }
 

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <future>
 
+#include "base/catching.h"
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/timeouts/planner.h"
@@ -15,9 +16,12 @@ namespace ferry::agent {
 
 // The kernel asks the same right for a thread's priority as for a session's.
 bool CpuShare::can_be_raised() {
-  static const bool has_right =
-      std::async(std::launch::async, [] { return setpriority(PRIO_PROCESS, 0, -20) == 0; }).get();
-  return has_right;
+  const auto ask_once = []() -> Result<bool> {
+    static const bool has_right =
+        std::async(std::launch::async, [] { return setpriority(PRIO_PROCESS, 0, -20) == 0; }).get();
+    return has_right;
+  };
+  return catching(ask_once).value_or(false);
 }
 
 // A session that the agent has not begun belongs to other programs too.
