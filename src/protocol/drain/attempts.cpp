@@ -136,6 +136,9 @@ bool DrainTask::plan_delay(Attempts& attempts, RetryPolicy policy, bool waits, I
                          std::ranges::any_of(moving_, [&](Rank other) {
                            return !attempts.is_inseparable || !attempts_.at(other).is_inseparable;
                          });
+  // The copy may not fit beside the ranks, but one that stays is lost for certain.
+  attempts.risks_peaks |=
+      policy == RetryPolicy::wait_for_turn && !attempts.awaits_turn && is_before_deadline(now);
   if (policy == RetryPolicy::look_again) {
     attempts.next_at = now + timeouts::drain_backoff_min;
   } else if (waits || attempts.awaits_turn) {

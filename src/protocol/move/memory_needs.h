@@ -16,7 +16,11 @@ constexpr std::uint64_t stream_bytes = 6 * mebibyte;
 // What an agent takes for a transfer on the fewest streams.
 constexpr std::uint64_t pool_bytes_min = streams_min * stream_bytes;
 
-// And for each of its ranks: it keeps a digest of 32 bytes for each page.
+// And for each of its ranks, whatever the size: threads, the lists of mappings and files, the
+// image.
+constexpr std::uint64_t rank_work_bytes = mebibyte;
+
+// It also keeps a digest of 32 bytes for each page.
 constexpr std::uint64_t digest_bytes(std::uint64_t rank_bytes) {
   return rank_bytes / 128;
 }
@@ -47,7 +51,7 @@ struct MemoryNeeds {
   SourceRoom source_room;
 
   bool minds_peaks() const { return peak.bytes > 0; }
-  std::uint64_t present_bytes() const { return bytes + digest_bytes(bytes); }
+  std::uint64_t present_bytes() const { return bytes + rank_work_bytes + digest_bytes(bytes); }
   std::uint64_t growth_bytes() const { return std::max(bytes, peak.bytes + shared_bytes) - bytes; }
   std::uint64_t doubt_bytes() const {
     return std::max(peak.possible_bytes, peak.bytes) - peak.bytes;

@@ -20,22 +20,31 @@ void CopyMemory::measure_again(net::Task then) {
       });
 }
 
+Result<> CopyMemory::reserve_for_inspection() {
+  if (transfer_.accepted.has(Loss::peak_memory)) return {};
+  return reserve_if_free(move::rank_work_bytes + (reserved_bytes_ == 0 ? move::pool_bytes_min : 0));
+}
+
 Result<move::MemoryNeeds> CopyMemory::reserve_for(Rank rank, std::uint64_t memory_bytes) {
   if (transfer_.accepted.has(Loss::peak_memory)) return move::MemoryNeeds{memory_bytes};
   // A checkpoint puts the device memory into the rank's host memory.
   const auto process = transfer_.node.ranks.process(rank);
   const std::uint64_t device_bytes = process ? image::gpu::use_of(*process).bytes.load() : 0;
-  const std::uint64_t needed = device_bytes + move::digest_bytes(memory_bytes) +
-                               (reserved_bytes_ == 0 ? move::pool_bytes_min : 0);
-  if (const std::uint64_t spare = unreserved_bytes(); spare < needed) {
+  FERRY_TRY(reserve_if_free(device_bytes + move::digest_bytes(memory_bytes)));
+  return transfer_.node.memory.needs_of(rank, memory_bytes);
+}
+
+Result<> CopyMemory::reserve_if_free(std::uint64_t bytes) {
+  if (unreserved_bytes() < bytes) {
+    const std::uint64_t needed = transfer_.node.copy_memory_bytes + bytes;
     FERRY_TRY(transfer_.accepted.check(
         Loss::peak_memory,
-        "too little memory at the source: the copy needs {} MiB, and {} MiB are free with the "
-        "ranks at their peaks, so the kernel might kill one",
-        needed / mebibyte, spare / mebibyte));
+        "too little memory at the source: the copy needs {} MiB or more, and {} MiB are free with "
+        "the ranks at their peaks, so the kernel might kill one",
+        (needed + mebibyte - 1) / mebibyte, *spare_bytes_ / mebibyte));
   }
-  reserve(needed);
-  return transfer_.node.memory.needs_of(rank, memory_bytes);
+  reserve(bytes);
+  return {};
 }
 
 std::size_t CopyMemory::streams_that_fit() const {

@@ -1,5 +1,5 @@
-// The memory that a transfer takes at its source, for digests and streams. The agent shares its
-// ranks' limits, and the kernel would kill the largest process: a rank.
+// The memory that a transfer takes at its source, for threads, digests and streams. The agent
+// shares its ranks' limits, and the kernel would kill the largest process: a rank.
 #pragma once
 
 #include "agent/moves/source/transfer_context.h"
@@ -17,6 +17,8 @@ class CopyMemory {
   void measure(net::Task then);
   void measure_again(net::Task then);
 
+  Result<> reserve_for_inspection();  // of one rank, and for all that follows whatever its size
+
   // For a rank of this size. Returns what it needs at the destination.
   Result<move::MemoryNeeds> reserve_for(Rank rank, std::uint64_t memory_bytes);
 
@@ -27,6 +29,7 @@ class CopyMemory {
 
  private:
   std::uint64_t unreserved_bytes() const;
+  Result<> reserve_if_free(std::uint64_t bytes);
   void reserve(std::uint64_t bytes);
 
   const TransferContext& transfer_;

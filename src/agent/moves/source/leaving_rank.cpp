@@ -28,6 +28,20 @@ void LeavingRank::inspect(const NeighbourSurvey::View& survey,
     return earlier_work_timer_.after(timeouts::abandoned_work_poll_interval,
                                      [=, this, &memory] { inspect(survey, files, memory); });
   }
+  memory.measure([=, this, &memory, alive = lifetime_.watch()] {
+    if (alive.has_ended() || !work_.transfer.machine.goes(work_.rank)) return;
+    const Result<> reserved = memory.reserve_for_inspection();
+    reserved ? begin_inspection(survey, files, memory) : wait_for_turn(reserved.error());
+  });
+}
+
+void LeavingRank::wait_for_turn(const Error& shortage) {
+  work_.transfer.drop(work_.rank, {shortage.message, move::RetryPolicy::wait_for_turn});
+}
+
+void LeavingRank::begin_inspection(const NeighbourSurvey::View& survey,
+                                   const std::shared_ptr<image::LocalFiles>& files,
+                                   CopyMemory& memory) {
   checkpointer_ = work_.state->checkpointer = std::make_shared<image::Checkpointer>(
       *work_.state->process, work_.transfer.accepted, node_.memory.gauge(), files);
   work_.state->checkpointer->leave_with(work_.transfer.group_memory);
@@ -44,12 +58,7 @@ void LeavingRank::inspect(const NeighbourSurvey::View& survey,
         if (peak) peak->read(state.checkpointer->children_marks_bytes());
         return {};
       },
-      [this, manifest, &memory] {
-        memory.measure([this, manifest, &memory, alive = lifetime_.watch()] {
-          if (!alive.has_ended() && work_.transfer.machine.goes(work_.rank))
-            report_inspection(std::move(*manifest), memory);
-        });
-      });
+      [this, manifest, &memory] { report_inspection(std::move(*manifest), memory); });
 }
 
 void LeavingRank::report_inspection(image::Manifest manifest, CopyMemory& memory) {
@@ -57,8 +66,7 @@ void LeavingRank::report_inspection(image::Manifest manifest, CopyMemory& memory
   memory_bytes_ = manifest.memory_bytes;
   log_info("{}: inspected; it needs {} MiB", work_.log.subject(), memory_bytes_ / mebibyte);
   const Result<move::MemoryNeeds> reserved = memory.reserve_for(rank, memory_bytes_);
-  if (!reserved)
-    return work_.transfer.drop(rank, {reserved.error().message, move::RetryPolicy::wait_for_turn});
+  if (!reserved) return wait_for_turn(reserved.error());
   protocol::transfer::Needs needs{rank, *reserved, std::move(manifest.requirements),
                                   manifest.made_at.time_since_epoch()};
   needs.memory.bytes += node_.output.memory_to_unpack(rank);

@@ -50,6 +50,9 @@ class LeavingRank {
  private:
   net::Task report(Source::Step step) const;
   void on_caught_up();
+  void begin_inspection(const NeighbourSurvey::View& survey,
+                        const std::shared_ptr<image::LocalFiles>& files, CopyMemory& memory);
+  void wait_for_turn(const Error& shortage);
   void report_inspection(image::Manifest manifest, CopyMemory& memory);
 
   RankWork work_;

@@ -1,6 +1,5 @@
-# 32 ranks fill 94% of their node's memory limit. The buffers of a default drain take the rest, and the kernel kills the agent or a rank.
+# 32 ranks fill 94% of their node's memory limit. The buffers of a default drain took the rest, and the kernel killed the agent or a rank.
 # MUST NOT HARM. Without a drain the job runs on, and with ROOM=300 (MiB) it moves. METHOD chooses another method than auto.
-# Cause: the source's agent takes some MiB for each moving rank, for all ranks at once, and only a replay asks how much is free.
 . "$CASES/../memory/memory-limit.inc"
 build
 limit_node_0 4000

@@ -931,6 +931,17 @@ TEST_F(Drain, OversubscribesOnRequestOrBeforeADeadlineAsFarAsMemoryAllows) {
   }
 }
 
+TEST_F(Drain, RisksTheMemoryOfItsSourceOnlyBeforeADeadline) {
+  for (const auto& options : {move::MoveOptions{}, {.deadline = 90s}}) {
+    node.leaving.clear();
+    start_with_one_rank(options);
+    fail_always(Ending::refused, RetryPolicy::wait_for_turn);
+    const std::vector<StartTransfer> starts = take<StartTransfer>();
+    EXPECT_THAT(starts.at(0).accepted, IsEmpty());
+    EXPECT_EQ(starts.at(1).accepted.empty(), !options.deadline);
+  }
+}
+
 TEST_F(Drain, RisksPeaksOnlyBeforeADeadlineAndWhenEveryNodeHasRefused) {
   for (const auto& options : {move::MoveOptions{}, {.deadline = 90s}}) {
     node.leaving.clear();
