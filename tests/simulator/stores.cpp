@@ -103,9 +103,29 @@ class Site {
     }
     launcher_.note(any_node().memory.for_report());
     if (one_in(3)) (one_in(3) ? launcher_ : any_node()).flush();
+    if (one_in(3)) forget(one_in(3) ? launcher_ : any_node());
     if (strikes(30)) launcher_.crash();
     if (strikes(10)) crash(any_node());
     check();
+  }
+
+  // As StoreLog does, but with no regard for how recent a copy is.
+  void forget(Party& party) {
+    party.memory.forget_spent_copies({});
+    std::set<std::uint64_t> open_elsewhere;
+    for (const Party* other : {&launcher_, nodes_.data(), &nodes_[1], &nodes_[2]}) {
+      if (other == &party || !shares_logs_) continue;
+      for (const StoreEntry& entry : table_of(other->log).open()) open_elsewhere.insert(entry.copy);
+    }
+    StoreTable table = table_of(party.log);
+    table.forget_spent_copies(open_elsewhere);
+    std::erase_if(party.log, [&](const StoreEntry& entry) { return !table.knows(entry); });
+  }
+
+  static StoreTable table_of(const StoreEntries& log) {
+    StoreTable table;
+    table.merge(log);
+    return table;
   }
 
   void crash(Party& node) {

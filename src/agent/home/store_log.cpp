@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "agent/contact.h"
 #include "agent/home/launch_note.h"
@@ -13,6 +14,7 @@
 #include "base/fd.h"
 #include "base/json.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "base/text.h"
 #include "base/thread_without_signals.h"
 #include "base/timeouts/home.h"
@@ -113,6 +115,46 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
   return std::nullopt;
 }
 
+// A table or a log keeps at least this many of its latest entries, whatever they say.
+constexpr std::size_t latest_entries = 64;
+
+// Without this writer's word that they are removed, their stores would count as open again.
+Result<std::set<std::uint64_t>> find_copies_open_in_other_logs(JobId job, const std::string& own) {
+  std::set<std::uint64_t> copies;
+  for (const std::string& path : FERRY_TRY(list_files(job, store_log_extension))) {
+    if (path == own) continue;
+    StoreTable table;
+    table.merge(FERRY_TRY(read_store_log(path)));
+    for (const StoreEntry& entry : table.open()) copies.insert(entry.copy);
+  }
+  return copies;
+}
+
+// The draft is on the disk before it gets the name.
+Result<> replace_log(const std::string& path, const StoreEntries& entries) {
+  const std::string draft = fmt::format("{}.{:x}", path, random_number());
+  Result<> replaced = append_to_log(draft, entries);
+  if (replaced && rename(draft.c_str(), path.c_str()) != 0)
+    replaced = fail_errno("cannot replace {}", path);
+  if (replaced) return image::sync_files({image::local::directory_of(path)});
+  unlink(draft.c_str());
+  return replaced;
+}
+
+// Returns how many lines are left.
+Result<std::size_t> drop_spent_copies(JobId job, const std::string& path) {
+  std::set<std::uint64_t> needed = FERRY_TRY(find_copies_open_in_other_logs(job, path));
+  StoreEntries lines = FERRY_TRY(read_store_log(path));
+  for (const StoreEntry& entry : lines | std::views::reverse | std::views::take(latest_entries))
+    needed.insert(entry.copy);
+  StoreTable table;
+  table.merge(lines);
+  table.forget_spent_copies(needed);
+  if (std::erase_if(lines, [&](const StoreEntry& entry) { return !table.knows(entry); }) > 0)
+    FERRY_TRY(replace_log(path, lines));
+  return lines.size();
+}
+
 }  // namespace
 
 Result<StoreEntries> read_store_log(const std::string& path) {
@@ -155,6 +197,22 @@ void StoreLog::note(const StoreEntries& entries) {
   for (const StoreEntry& entry : news)
     backlog_.push_back(entry.is_whole_copy() ? entry : table_.latest(entry));
   if (!news.empty() || has_failed_) start_writing();
+  forget_if_due(entries);
+}
+
+void StoreLog::forget_if_due(const StoreEntries& noted) {
+  for (const StoreEntry& entry : noted) noted_copies_.insert(entry.copy);
+  if (table_.size() < size_after_forgetting_ + std::max(latest_entries, noted.size())) return;
+  table_.forget_spent_copies(std::exchange(noted_copies_, {}));
+  size_after_forgetting_ = table_.size();
+}
+
+// A log that cannot be replaced is only longer.
+void StoreLog::compact_if_due() {
+  if (lines_ < 2 * std::max(lines_after_compaction_, latest_entries)) return;
+  const auto left = drop_spent_copies(job_, record_path(job_, writer_, store_log_extension));
+  if (!left) log_warning("files: the log of stores keeps its old lines: {}", left.error().message);
+  lines_after_compaction_ = lines_ = left.value_or(lines_);
 }
 
 void StoreLog::learn(const StoreEntries& entries) {
@@ -233,8 +291,10 @@ Result<> StoreLog::point_to_holder(const StoreEntry& copy) {
 Result<> StoreLog::write(const StoreEntries& entries, const std::optional<Record>& record,
                          bool is_idle) {
   FERRY_TRY(append_store_log(job_, writer_, entries));
+  lines_ += entries.size();
   for (const StoreEntry& entry : entries) FERRY_TRY(point_to_holder(entry));
   if (record) return write_record(*record, writer_);
+  compact_if_due();
   if (is_idle && !std::exchange(has_swept_, true)) remove_expired_logs(writer_);
   if (!is_idle || std::ranges::count(entries, writer_, &StoreEntry::holder) == 0) return {};
   StoreTable logged;

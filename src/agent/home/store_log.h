@@ -1,5 +1,6 @@
 // $FERRY_HOME/returns/ID.WRITER.stores: what one node, or the commands, know about a job's stores.
-// Each line is an entry, and lines are only appended. The logs of all writers make one StoreTable.
+// Each line is an entry. Lines are appended, and now and then the writer drops those of spent
+// copies. The logs of all writers make one StoreTable.
 #pragma once
 
 #include <atomic>
@@ -54,15 +55,21 @@ class StoreLog : public std::enable_shared_from_this<StoreLog> {
   void write_backlog();
   Result<> write(const StoreEntries& entries, const std::optional<Record>& record, bool is_idle);
   Result<> point_to_holder(const StoreEntry& copy);
+  void forget_if_due(const StoreEntries& noted);
+  void compact_if_due();
 
   const JobId job_;
   const std::string writer_;
   std::atomic<bool> has_home_of_launch_ = false;
   std::atomic<bool> has_restored_launch_note_ = false;
-  bool has_swept_ = false;    // only the writing thread uses it
+  bool has_swept_ = false;  // only the writing thread uses it
+  std::size_t lines_ = 0;   // likewise: in the log, as far as this writer has put them there
+  std::size_t lines_after_compaction_ = 0;
   mutable std::mutex mutex_;  // for all below
   std::condition_variable written_;
   StoreTable table_;
+  std::size_t size_after_forgetting_ = 0;
+  std::set<std::uint64_t> noted_copies_;  // since then; a report may repeat a spent one for good
   StoreEntries backlog_;  // a few lines for each store, so no longer than the table in proportion
   std::optional<Record> record_;
   bool is_record_written_ = false;

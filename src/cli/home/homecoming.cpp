@@ -89,7 +89,7 @@ Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
 }
 
 void Homecoming::note_reports() {
-  if (log_->is_written()) written_.merge(log_->ask(&StoreTable::all));
+  if (log_->is_written()) written_ = log_->ask([](const StoreTable& table) { return table; });
   log_->describe_job(spec_);
   log_->note(console_.reported_stores());
 }

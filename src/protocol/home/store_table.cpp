@@ -106,6 +106,31 @@ bool StoreTable::is_open(const StoreEntry& entry) const {
   return entry.stage < given_up && !listed_copies_.contains(key_of(entry));
 }
 
+// Without ranks, the source's word on a copy may be all that shows its stores to be obsolete.
+bool StoreTable::is_spent(const StoreEntry& entry) const {
+  if (!entry.is_whole_copy()) return entry.stage == StoreStage::removed;
+  if (!entry.ranks.empty()) return count_departed(entry) == entry.ranks.size();
+  return entry.stage == StoreStage::removed || listed_copies_.contains(key_of(entry));
+}
+
+void StoreTable::forget_spent_copies(const std::set<std::uint64_t>& except) {
+  std::set<Key> staying;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.copy == 0 || except.contains(entry.copy) || !is_spent(entry))
+      staying.insert(key_of_copy(entry));
+  }
+  std::set<std::pair<JobId, std::string>> first_nodes;
+  for (const auto& [key, entry] : entries_) {
+    if (staying.contains(key_of_copy(entry))) first_nodes.emplace(entry.job, entry.first_node);
+  }
+  for (const auto& [key, entry] : entries_) {
+    if (first_nodes.emplace(entry.job, entry.first_node).second) staying.insert(key_of_copy(entry));
+  }
+  std::erase_if(entries_, [&](auto& each) { return !staying.contains(key_of_copy(each.second)); });
+  std::erase_if(listed_copies_, [&](const Key& key) { return !staying.contains(key); });
+  std::erase_if(recent_, [&](const Key& key) { return !entries_.contains(key); });
+}
+
 template <class Predicate>
 StoreEntries StoreTable::select(Predicate wanted) const {
   StoreEntries found;
