@@ -1,13 +1,20 @@
-# A flood of queued signals stalls a drain in waves
+# A flood of queued signals stalled a drain in waves, and changed their order
 
-This bug is open.
+**Symptom.** If each rank was sent ten thousand real-time signals a second, a drain in waves stood in a freeze for over 90 s. It was found in tracing [a milder stream](steady-signals-prolong-freeze.md).
 
-**Symptom.** If each rank is sent thousands of real-time signals a second, a drain in waves stands in a freeze for over 90 s. It was found in tracing [a milder stream](steady-signals-prolong-freeze.md), whose cause is fixed.
+**Cause.** For each signal the gate read the thread's status in `/proc`, searched its memory for ferry's library and opened two more files. So it passed signals on more slowly than they came.
+`PTRACE_PEEKSIGINFO` walks the queue from its head for each entry, and the capture read until the queue ended, while the sender kept adding to it. The comparison with the queue after the commit was quadratic too.
 
-**Cause.** A debugger showed the tracer in `capture_pending_signals`. Behind the gate each signal costs a stop and several reads of `/proc`, so the agent passes them on more slowly than they come.
-`PTRACE_PEEKSIGINFO` then walks the queue from its head for each entry, and the capture reads until the queue ends, while the sender keeps adding to it.
+**Fix.** The gate first asks whether the thread is within a lock, by two ptrace requests, and does the rest only then. The capture reads about as many signals as were queued at its start, and the later ones follow the rank as any late signal does.
 
-**What was done.** No fix was tried. One would take the signals off the queue through the stub, in constant time for each.
-On a starved machine a far slower sender can build such a queue. `waves/signals-change-order-at-gate` is about the order of signals, so its sender now adds three only when the rank has taken the last ones. `waves/signal-flood-stalls-waves` has the flood, and is expected to fail.
+Once the drain ended, the case showed a second fault: 49 signals came after a later one. A thread that has left a lock gets its put-off signals at its next system call, and a new signal could come before that call. Such a signal now queues behind the others.
+
+**Cost.** None.
+
+**Test.** `waves/signal-flood-stalls-waves`.
 
 **Found by.** A whole run of the tests, in a case of an independent tester (a model).
+
+## What is left
+
+The time to read a queue still grows with the square of its length, under any method. A signal behind the gate costs three stops, so a sender that is fast enough still builds a long queue.

@@ -27,6 +27,21 @@ Result<std::uint64_t> pending_set(int thread, bool shared) {
   return leading_number(value_after(status, shared ? "ShdPnd" : "SigPnd"), 16);
 }
 
+// The kernel walks the queue from its head for each of these. The number is zero beyond its end.
+Result<siginfo_t> peek_at_queue(int thread, bool shared, std::uint64_t place) {
+  __ptrace_peeksiginfo_args query{place, shared ? unsigned{PTRACE_PEEKSIGINFO_SHARED} : 0U, 1};
+  siginfo_t signal{};
+  FERRY_TRY(trace(PTRACE_PEEKSIGINFO, thread, &query, &signal));
+  return signal;
+}
+
+// At least its length now. A sender can add to a long queue faster than that can be read.
+Result<std::uint64_t> bound_of_queue(int thread, bool shared) {
+  std::uint64_t bound = 0;
+  while (FERRY_TRY(peek_at_queue(thread, shared, bound)).si_signo != 0) bound += 1 + bound / 8;
+  return bound;
+}
+
 }  // namespace
 
 Result<SignalActions> capture_signal_actions(Tracee& tracee) {
@@ -55,11 +70,9 @@ Result<PendingSignals> capture_pending_signals(int thread, bool shared) {
   std::uint64_t unlisted =
       FERRY_TRY(pending_set(thread, shared)) & ~signal_bit(SIGKILL) & ~signal_bit(SIGSTOP);
   PendingSignals signals;
-  __ptrace_peeksiginfo_args query{.flags = shared ? unsigned{PTRACE_PEEKSIGINFO_SHARED} : 0U,
-                                  .nr = 1};
-  for (;; ++query.off) {
-    siginfo_t signal{};
-    FERRY_TRY(trace(PTRACE_PEEKSIGINFO, thread, &query, &signal));
+  const std::uint64_t bound = FERRY_TRY(bound_of_queue(thread, shared));
+  for (std::uint64_t place = 0; place < bound; ++place) {
+    const siginfo_t signal = FERRY_TRY(peek_at_queue(thread, shared, place));
     if (signal.si_signo == 0) break;
     unlisted &= ~signal_bit(signal.si_signo);
     // SIGSTOP is not carried, because its sender will continue this copy, and not the copy that has
@@ -91,8 +104,10 @@ void restore_pending_signals(Calls& calls, const PendingSignals& signals, int pi
 }
 
 PendingSignals sent_since(PendingSignals captured, const PendingSignals& pending) {
+  const auto [rest_captured, rest_pending] = std::ranges::mismatch(captured, pending);
+  captured.erase(captured.begin(), rest_captured);
   PendingSignals sent;
-  for (const auto& signal : pending) {
+  for (const auto& signal : std::span(rest_pending, pending.end())) {
     const int code = std::bit_cast<siginfo_t>(signal).si_code;
     if (const auto known = std::ranges::find(captured, signal); known != captured.end()) {
       captured.erase(known);

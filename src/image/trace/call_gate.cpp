@@ -141,7 +141,7 @@ void CallGate::hand_over(int thread) {
 long CallGate::call_off(int process, int thread, int wait_status) {
   const int signal = WSTOPSIG(wait_status);
   if (signal != call_stop_signal && !is_dispatch_stop(thread, signal)) {
-    if (put_off_.has_come_back(thread) || !may_put_off(thread, signal)) return signal;
+    if (put_off_.has_come_back(thread) || !may_put_off(process, thread, signal)) return signal;
     return put_off_.take(process, thread) ? 0 : signal;
   }
   if (call_stop_of(thread).op != PTRACE_SYSCALL_INFO_EXIT) rewind_call(thread);
@@ -154,10 +154,10 @@ void CallGate::undo_changes(int thread) {
 }
 
 // A runtime that signals its own threads waits for their handlers, so those run at once.
-bool CallGate::may_put_off(int id, int signal) const {
+bool CallGate::may_put_off(int process, int id, int signal) {
   constexpr std::array faults{SIGSEGV, SIGBUS, SIGILL, SIGTRAP, SIGFPE, SIGSYS};
   return !lets_all_pass_ && std::ranges::count(faults, signal) == 0 &&
-         signal_of(id).si_code != SI_TKILL &&
+         put_off_.must_wait(process, id) && signal_of(id).si_code != SI_TKILL &&
          (signal_set_of(id, "SigCgt") & signal_bit(signal)) != 0;
 }
 
@@ -255,8 +255,9 @@ void CallGate::on_signal(int id, Thread& thread, int signal) {
       static_cast<std::int64_t>(registers.orig_rax) >= 0 && registers.rip != own_call;
   const bool may_be_cut_short = ends_call && static_cast<std::int64_t>(registers.rax) > 0;
   if (may_be_cut_short && ignores(id, signal)) return stop_again(id);
-  const bool is_put_off =
-      !put_off_.has_come_back(id) && may_put_off(id, signal) && put_off_.take(thread.process, id);
+  const bool is_put_off = !put_off_.has_come_back(id) && may_put_off(thread.process, id, signal) &&
+                          put_off_.take(thread.process, id);
+  if (is_put_off) put_off_.send_if_unlocked(id);
   follow_calls(id, thread, is_put_off ? 0 : signal);
 }
 

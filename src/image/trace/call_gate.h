@@ -79,7 +79,7 @@ class CallGate {
   void on_stop(int id, Thread& thread, int signal);
   bool passes(const SystemCall& call) const { return lets_all_pass_ || may_pass_(call); }
   static void follow_calls(int id, Thread& thread, long signal = 0);
-  bool may_put_off(int id, int signal) const;
+  bool may_put_off(int process, int id, int signal);
   bool try_exempting(int id, Thread& thread);
 
   Judge may_pass_;

@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <bit>
 #include <cstring>
 
 #include "base/log.h"
@@ -14,9 +15,10 @@ namespace {
 
 // A thread whose memory cannot be read has been killed.
 bool is_locked(int thread, Address locks) {
-  const auto found = RemoteMemory::open(thread).and_then(
-      [&](const RemoteMemory& memory) { return memory.load<OwnLocks>(locks); });
-  return found && found->count != 0;
+  long word = 0;
+  static_assert(sizeof(OwnLocks) == sizeof word);
+  return syscall(SYS_ptrace, PTRACE_PEEKDATA, thread, locks, &word) == 0 &&
+         std::bit_cast<OwnLocks>(word).count != 0;
 }
 
 Result<> await_unlock(int thread, Address locks) {
@@ -31,16 +33,29 @@ int code_to_send(const siginfo_t& signal) {
 
 }  // namespace
 
-bool PutOffSignals::take(int process, int thread) {
-  const std::optional<std::int64_t> distance = find_locks_(thread);
+std::optional<Address> PutOffSignals::locks_of(int process, int thread) {
+  if (!distances_.contains(process)) {
+    const std::optional<std::int64_t> distance = find_locks_(thread);
+    if (!distance) return std::nullopt;
+    distances_[process] = *distance;
+  }
   Registers registers{};
+  if (!trace(PTRACE_GETREGS, thread, 0L, &registers)) return std::nullopt;
+  return registers.fs_base + distances_.at(process);
+}
+
+bool PutOffSignals::must_wait(int process, int thread) {
+  if (has(thread) && !queues_.at(thread).has_sent_first) return true;
+  const std::optional<Address> locks = locks_of(process, thread);
+  return locks && is_locked(thread, *locks);
+}
+
+bool PutOffSignals::take(int process, int thread) {
+  const std::optional<Address> locks = locks_of(process, thread);
   siginfo_t signal{};
-  if (!distance || !trace(PTRACE_GETREGS, thread, 0L, &registers) ||
-      !trace(PTRACE_GETSIGINFO, thread, 0L, &signal))
+  if (!locks || !trace(PTRACE_GETSIGINFO, thread, 0L, &signal) || !await_unlock(thread, *locks))
     return false;
-  const Address locks = registers.fs_base + *distance;
-  if (!is_locked(thread, locks) || !await_unlock(thread, locks)) return false;
-  queues_.try_emplace(thread, process, locks).first->second.signals.push_back(signal);
+  queues_.try_emplace(thread, process, *locks).first->second.signals.push_back(signal);
   return true;
 }
 

@@ -20,7 +20,11 @@ class PutOffSignals {
 
   explicit PutOffSignals(FindLocks find_locks) : find_locks_(std::move(find_locks)) {}
 
-  // At the stop for a signal that has a handler. False if the thread must take it now.
+  // Whether the thread is within a lock, or has just left one, and a signal would overtake those
+  // that were put off. This reads nothing of /proc, since it is asked for each signal.
+  bool must_wait(int process, int thread);
+
+  // At the stop for a signal that has a handler, and must wait. False if it cannot be put off.
   bool take(int process, int thread);
   // At the stop for any signal. True if it is one that was put off, which the thread must take now.
   bool has_come_back(int thread);
@@ -38,10 +42,12 @@ class PutOffSignals {
     bool has_sent_first = false;
   };
 
+  std::optional<Address> locks_of(int process, int thread);
   static void send_first(int thread, Queue& queue);
 
   FindLocks find_locks_;
-  std::map<int, Queue> queues_;  // by thread
+  std::map<int, std::int64_t> distances_;  // by process; the gate lets none execute a program
+  std::map<int, Queue> queues_;            // by thread
 };
 
 }  // namespace ferry::image
