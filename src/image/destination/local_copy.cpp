@@ -35,11 +35,11 @@ void LocalCopy::note_wave(std::span<const local::PartedRank> ranks) {
   parted_.ranks.insert(parted_.ranks.end(), ranks.begin(), ranks.end());
 }
 
-Result<> LocalCopy::receive_again(Stream& stream) {
+Result<> LocalCopy::receive_again(Stream& stream, std::uint64_t free_memory_bytes) {
   const std::scoped_lock lock(mutex_);
   if (!store_) return fail("the first wave of its group has not arrived");
   copied_files_.reset();
-  FERRY_TRY(arrival_.receive_again(stream));
+  FERRY_TRY(arrival_.receive_again(stream, free_memory_bytes));
   return send_message(stream, true);
 }
 

@@ -21,7 +21,7 @@ class LocalCopy {
   // For each wave of a parted group: before the first one's receive(), or in place of a later
   // one's.
   void note_wave(std::span<const local::PartedRank> ranks);
-  Result<> receive_again(Stream& stream);
+  Result<> receive_again(Stream& stream, std::uint64_t free_memory_bytes);
   Result<> mount_for(int pid);
 
   using CopiedFiles = std::shared_ptr<const std::vector<local::CopiedFile>>;

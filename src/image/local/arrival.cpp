@@ -372,7 +372,7 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
   return send_message(stream, directories);
 }
 
-Result<> Arrival::receive_again(Stream& stream) {
+Result<> Arrival::receive_again(Stream& stream, std::uint64_t free_memory_bytes) {
   State& state = *state_;
   if (state.is_wave_half_stored) return fail("an earlier wave's files could not all be stored");
   FERRY_TRY(send_message(stream, state.later_waves));
@@ -383,9 +383,11 @@ Result<> Arrival::receive_again(Stream& stream) {
     const StoredRoot& stored = root.stored();
     const WorkingAt working(stored.record.root);
     const Fd directory = FERRY_TRY(open_guarded(stored.directory, O_PATH | O_DIRECTORY));
-    spools.emplace_back(
-        root, FERRY_TRY(Spool::create(directory.get(), *growth_bytes, stored.record.root)));
-    FERRY_TRY(spools.back().second.fill_from(stream));
+    Spool spool = FERRY_TRY(
+        Spool::create(directory.get(), *growth_bytes, free_memory_bytes, stored.record.root));
+    FERRY_TRY(spool.fill_from(stream));
+    free_memory_bytes -= spool.memory_bytes();
+    spools.emplace_back(root, std::move(spool));
   }
   state.is_wave_half_stored = true;
   for (auto& [root, spool] : spools)

@@ -26,7 +26,7 @@ class Arrival {
   bool is_complete() const;  // the pass was the source's capture()
 
   // After commit(), for each later wave; it syncs itself. No file changes before all have come.
-  Result<> receive_again(Stream& stream);
+  Result<> receive_again(Stream& stream, std::uint64_t free_memory_bytes);
 
   // After the last pass, and before the host says that it is ready. Earlier passes sync themselves.
   Result<> sync();

@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "image/local/seal.h"
+#include "image/local/tree_sender.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -21,14 +22,17 @@ std::uint64_t free_bytes_at(int file) {
   return disk.f_blocks == 0 ? UINT64_MAX : disk.f_bavail * disk.f_frsize;
 }
 
-Result<Spool> Spool::create(int directory, std::uint64_t growth_bytes, std::string name) {
+Result<Spool> Spool::create(int directory, std::uint64_t growth_bytes,
+                            std::uint64_t free_memory_bytes, std::string name) {
   Spool spool;
   const std::string hidden = make_hidden_name();
   spool.file_ = open_below(directory, hidden, O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
   if (!spool.file_ || unlinkat(directory, hidden.c_str(), 0) != 0)
     return fail_errno("cannot make a file in {}", name);
   spool.name_ = std::move(name);
-  spool.room_bytes_ = free_bytes_at(spool.file_.get()) / 4 * 3;
+  spool.is_in_memory_ = is_in_memory(spool.file_.get());
+  const std::uint64_t limit = spool.is_in_memory_ ? free_memory_bytes : UINT64_MAX;
+  spool.room_bytes_ = std::min(free_bytes_at(spool.file_.get()), limit) / 4 * 3;
   spool.needed_bytes_ = growth_bytes;
   FERRY_TRY(spool.check_room(growth_bytes));  // which must pass through the spool
   return spool;
@@ -36,8 +40,9 @@ Result<Spool> Spool::create(int directory, std::uint64_t growth_bytes, std::stri
 
 Result<> Spool::check_room(std::uint64_t bytes) const {
   if (needed_bytes_ + bytes <= room_bytes_) return {};
-  return fail("its open files need {} bytes or more in {}, which can spare {}; make room",
-              needed_bytes_ + bytes, name_, room_bytes_);
+  return fail("its open files need {} bytes or more in {}, which can spare {}; make room{}",
+              needed_bytes_ + bytes, name_, room_bytes_,
+              is_in_memory_ ? " there and in memory" : "");
 }
 
 Result<> Spool::write(ByteView bytes) {

@@ -11,8 +11,10 @@ namespace ferry::image::local {
 class Spool final : public Stream {
  public:
   // `growth_bytes` is the room that the files will take in addition. Together the two leave a
-  // quarter of the disk's free room to the ranks that run. An error calls the place `name`.
-  static Result<Spool> create(int directory, std::uint64_t growth_bytes, std::string name);
+  // quarter of the disk's free room to the ranks that run. On a tmpfs that also
+  // holds for the node's free memory. An error calls the place `name`.
+  static Result<Spool> create(int directory, std::uint64_t growth_bytes,
+                              std::uint64_t free_memory_bytes, std::string name);
 
   Result<> write(ByteView bytes) override;
   Result<> read(MutableByteView bytes) override;
@@ -20,11 +22,14 @@ class Spool final : public Stream {
 
   Result<> fill_from(Stream& stream);  // with all that a SpoolFeed sends
 
+  std::uint64_t memory_bytes() const { return is_in_memory_ ? needed_bytes_ : 0; }
+
  private:
   Result<> check_room(std::uint64_t bytes) const;
 
   Fd file_;
   std::string name_;
+  bool is_in_memory_ = false;
   std::uint64_t room_bytes_ = 0;
   std::uint64_t needed_bytes_ = 0;
   off_t read_bytes_ = 0;

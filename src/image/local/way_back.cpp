@@ -71,19 +71,26 @@ Result<> send_file_back(Stream& stream, const CopiedFile& copied, const std::str
   return {};
 }
 
+// Of the files of one move.
+struct ReturnRoom {
+  std::uint64_t free_memory_bytes = 0;  // less their spools
+  std::uint64_t growth_bytes = 0;       // that they have yet to take
+};
+
 // The blocks in which the rank's version differs from a file, until they are written to that.
 class ChangedBlocks {
  public:
-  // It adds to `growth`, the room that the files of one move have yet to take.
   static Result<ChangedBlocks> receive(Stream& stream, ReturnedFile returned, Fd file,
-                                       const std::string& directory, std::uint64_t& growth) {
+                                       const std::string& directory, ReturnRoom& room) {
     const std::uint64_t had = status_at(file.get(), "").value_or(Status()).allocated_bytes;
-    growth += returned.allocated_bytes - std::min(returned.allocated_bytes, had);
+    room.growth_bytes += returned.allocated_bytes - std::min(returned.allocated_bytes, had);
     ChangedBlocks blocks(std::move(returned), std::move(file),
-                         FERRY_TRY(create_spool(directory, growth)));
+                         FERRY_TRY(create_spool(directory, room)));
     FERRY_TRY(send_message(stream, true));
     for (off_t at = 0; std::cmp_less(at, blocks.returned_.size); at += block_bytes)
       FERRY_TRY(blocks.receive_block_at(stream, at));
+    const std::uint64_t taken = blocks.spool_.memory_bytes();
+    room.free_memory_bytes -= taken - std::min(taken, room.growth_bytes);
     return blocks;
   }
 
@@ -109,11 +116,11 @@ class ChangedBlocks {
       : returned_(std::move(returned)), file_(std::move(file)), spool_(std::move(spool)) {}
 
   // The user may have the right to write a file, and not its directory.
-  static Result<Spool> create_spool(const std::string& directory, std::uint64_t growth_bytes) {
+  static Result<Spool> create_spool(const std::string& directory, ReturnRoom room) {
     const std::string site =
         access(directory.c_str(), W_OK) == 0 ? directory : standard_sites.front();
-    return Spool::create(FERRY_TRY(open_guarded(site, O_PATH | O_DIRECTORY)).get(), growth_bytes,
-                         site);
+    return Spool::create(FERRY_TRY(open_guarded(site, O_PATH | O_DIRECTORY)).get(),
+                         room.growth_bytes, room.free_memory_bytes, site);
   }
 
   Result<> receive_block_at(Stream& stream, off_t offset) {
@@ -152,14 +159,14 @@ Result<std::string> name_new_file(int file, const std::string& draft, const std:
 
 // Returns a warning.
 Result<std::string> receive_as_new_file(Stream& stream, const ReturnedFile& returned,
-                                        const std::string& host_path, std::uint64_t growth) {
+                                        const std::string& host_path, ReturnRoom& room) {
   const std::string directory = directory_of(host_path);
   FERRY_TRY(reach_guarded(directory, S_IRWXU));
   const std::string draft = joined(directory, make_hidden_name());
   Fd file = FERRY_TRY(open_guarded(draft, O_RDWR | O_CREAT | O_EXCL));
   const auto fill = [&]() -> Result<std::string> {
     auto blocks =
-        FERRY_TRY(ChangedBlocks::receive(stream, returned, std::move(file), directory, growth));
+        FERRY_TRY(ChangedBlocks::receive(stream, returned, std::move(file), directory, room));
     FERRY_TRY(blocks.write());
     if (fchmod(blocks.file(), returned.mode & ACCESSPERMS) != 0)
       return fail_errno("cannot set the mode of {}", returned.path);
@@ -254,9 +261,10 @@ Result<> send_back(Stream& stream, const PartedCopy& copy, const Store* store,
 }
 
 Result<std::shared_ptr<WayBack::Changes>> WayBack::receive(Stream& stream, const Store* store,
+                                                           std::uint64_t free_memory_bytes,
                                                            std::set<std::string>& warnings) {
   auto changes = std::make_shared<Changes>(*this);
-  std::uint64_t growth = 0;
+  ReturnRoom room{free_memory_bytes};
   for (ReturnedFile file;
        !(file = FERRY_TRY(receive_message<ReturnedFile>(stream))).path.empty();) {
     const WorkingAt working(file.path);
@@ -270,10 +278,10 @@ Result<std::shared_ptr<WayBack::Changes>> WayBack::receive(Stream& stream, const
     } else if (here.id == known.id && here.times.modified == known.times.modified) {
       Fd original = FERRY_TRY(open_despite_mode(host_path, O_RDWR));
       changes->add(FERRY_TRY(ChangedBlocks::receive(stream, file, std::move(original),
-                                                    directory_of(host_path), growth)),
+                                                    directory_of(host_path), room)),
                    host_path);
     } else {
-      const std::string warning = FERRY_TRY(receive_as_new_file(stream, file, host_path, growth));
+      const std::string warning = FERRY_TRY(receive_as_new_file(stream, file, host_path, room));
       log_warning("{}", warning);
       warnings.insert(warning);
       note_own_version(file.original, host_path);

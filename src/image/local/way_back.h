@@ -25,6 +25,7 @@ class WayBack {
   // goes, which must be before this does. If an original has lost its name, or somebody else has
   // written it, the rank's version gets that name at once. The other is kept, with a warning.
   Result<std::shared_ptr<Changes>> receive(Stream& stream, const Store* store,
+                                           std::uint64_t free_memory_bytes,
                                            std::set<std::string>& warnings);
 
   // Each rank that comes back calls both. They are for all changes that have not been called off.

@@ -90,14 +90,17 @@ class LocalFilesDestination : public DestinationPart {
       return send_message(*streams.front(), true);
     }
     if (left_ && std::holds_alternative<LocalReturn>(stage)) {
-      returned_ = FERRY_TRY(
-          left_->way_back->receive(*streams.front(), left_->store.get(), rank().process->warnings));
+      returned_ = FERRY_TRY(left_->way_back->receive(
+          *streams.front(), left_->store.get(), free_memory_bytes(), rank().process->warnings));
       return {};
     }
     if (!copy_) return fail("the source has sent local files that nobody has asked for");
     if (const auto* wave = std::get_if<LocalWave>(&stage)) {
       copy_->note_wave(wave->ranks);
-      if (!wave->is_first) return copy_->receive_again(*streams.front());
+      // A spare that the ranks fill still takes the last lines of their logs.
+      const std::uint64_t room = std::max<std::uint64_t>(rank().room_for_files, mebibyte);
+      if (!wave->is_first)
+        return copy_->receive_again(*streams.front(), std::min(free_memory_bytes(), room));
     }
     const std::uint64_t room = std::exchange(rank().room_for_files, UINT64_MAX);
     const auto free_memory = [gauge = rank().host.free_memory, room] {
@@ -138,6 +141,10 @@ class LocalFilesDestination : public DestinationPart {
   }
 
  private:
+  std::uint64_t free_memory_bytes() const {
+    return rank().host.free_memory ? rank().host.free_memory() : UINT64_MAX;
+  }
+
   // The rank gets no copy, but the view of the ranks that have stayed.
   Result<> fit_return(const LocalOffer& offer, const local::Disks& here) {
     left_ = rank().host.left_view;

@@ -51,7 +51,9 @@ class PartedFiles : public testing::Test {
     must(at_both_ends(
         [&](Stream& stream) { return send_back(stream, copy, &store, std::array{3U}); },
         [&](Stream& stream) {
-          return way_back.receive(stream, nullptr, warnings).map([&](auto it) { changes = it; });
+          return way_back.receive(stream, nullptr, UINT64_MAX, warnings).map([&](auto it) {
+            changes = it;
+          });
         }));
     return changes;
   }
@@ -136,8 +138,17 @@ TEST_F(PartedFiles, AFileHasNoNameWhileItIsHalfWritten) {
 
 TEST_F(PartedFiles, ASpoolLeavesRoomOnItsDisk) {
   const int top = files.top.get();
-  EXPECT_TRUE(Spool::create(top, mebibyte, "here"));
-  EXPECT_FALSE(Spool::create(top, free_bytes_at(top) / 3 * 2, "here"));
+  EXPECT_TRUE(Spool::create(top, mebibyte, UINT64_MAX, "here"));
+  EXPECT_FALSE(Spool::create(top, free_bytes_at(top) / 3 * 2, UINT64_MAX, "here"));
+}
+
+TEST(Spool, LeavesRoomInTheMemoryOfItsNodeIfItIsOnATmpfs) {
+  const Fd shm = must(open_file("/dev/shm", O_PATH | O_DIRECTORY));
+  EXPECT_FALSE(Spool::create(shm.get(), 2 * mebibyte, 4 * mebibyte, "here"));
+  Spool spool = must(Spool::create(shm.get(), mebibyte, 4 * mebibyte, "here"));
+  must(spool.write(Bytes(2 * mebibyte)));
+  EXPECT_EQ(spool.memory_bytes(), 3 * mebibyte);
+  EXPECT_FALSE(spool.write(Bytes(1)));
 }
 
 }  // namespace
