@@ -117,7 +117,8 @@ std::optional<BlockedCall> find_blocked_call(int thread) {
   if (!is_uninterruptible && status.find("\nState:\tS") == status.npos) return std::nullopt;
   const std::string line = read_about(thread, "syscall");  // empty if it may not be traced
   const Call call = parse_call(line);
-  if (line.starts_with("running") ||
+  // The child of a vfork is watched in its parent's place.
+  if (line.starts_with("running") || call.number == SYS_vfork ||
       (!is_uninterruptible && (line.empty() || call.is_among(waits))))
     return std::nullopt;
   const std::string path = path_of(thread, call);

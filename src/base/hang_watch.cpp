@@ -45,8 +45,13 @@ WatchedThread::WatchedThread(int thread) : watch_(HangWatch::current()), outer_(
 void WatchedThread::add(int thread) {
   if (!watch_) return;
   const std::scoped_lock lock(watch_->mutex_);
-  entry_ = watch_->threads_.insert(watch_->threads_.end(), {.id = thread});
+  entry_ = watch_->threads_.emplace(watch_->threads_.end());
+  entry_->id = thread;
   this_thread = this;
+}
+
+void WatchedThread::watch_caller_instead() const {
+  if (watch_) entry_->id = gettid();
 }
 
 WatchedThread::~WatchedThread() {

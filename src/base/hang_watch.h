@@ -38,7 +38,7 @@ class HangWatch {
     std::function<std::uint64_t()> progress;
   };
   struct Thread {
-    int id = 0;
+    std::atomic<int> id = 0;
     Place place;
     std::string fingerprint;  // of its call at the last look
     int looks = 0;            // in a row that have found the same fingerprint
@@ -57,6 +57,9 @@ class WatchedThread {
   explicit WatchedThread(int thread);
   WatchedThread(const WatchedThread&) = delete;
   ~WatchedThread();
+
+  // For the child of a vfork(), whose id its parent learns only when the wait is over.
+  void watch_caller_instead() const;
 
  private:
   friend class HangWatch;

@@ -153,7 +153,10 @@ void NodeMemory::sample() {
       [peaks = live_peaks()] {
         const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);
         Sample sample;
-        for (const auto& [rank, peak] : peaks) sample[rank] = peak->read();
+        for (const auto& [rank, peak] : peaks) {
+          sample[rank] = peak->read();
+          sample[rank].contents = peak->count_contents();
+        }
         return Round({std::move(sample), read_clock(CLOCK_THREAD_CPUTIME_ID) - began});
       },
       [this](Round round) {

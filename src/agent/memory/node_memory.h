@@ -58,6 +58,9 @@ class NodeMemory {
   // For estimates. No booking depends on it.
   using Sample = std::map<Rank, RankPeak::Reading>;
   const Sample& last_sample() const { return sample_; }
+  protocol::drain::RankContents contents_of(Rank rank) const {
+    return sample_.contains(rank) ? sample_.at(rank).contents : protocol::drain::RankContents();
+  }
 
  private:
   using Peaks = MemoryMeter::Peaks;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
 #include <ranges>
 #include <utility>
 
@@ -104,6 +105,25 @@ RankPeak::Counters RankPeak::read_counters_once() const {
       !std::ranges::all_of(busy_pids, [](int pid) { return image::read_stat(pid).has_value(); });
   counters.huge_pages_freed = huge_pages_freed();
   return counters;
+}
+
+protocol::drain::RankContents RankPeak::count_contents() {
+  const auto count = [](int pid, const char* list) {
+    std::error_code has_ended;
+    const std::filesystem::directory_iterator first(image::proc_path(pid, list), has_ended);
+    std::uint32_t entries = 0;
+    for (auto entry = first; entry != end(first); entry.increment(has_ended)) ++entries;
+    return entries;
+  };
+  const std::scoped_lock lock(reading_mutex_);
+  protocol::drain::RankContents contents;
+  for (const int pid : latest_.back().living | std::views::keys) {
+    if (pid == keeper_pid_) continue;
+    ++contents.processes;
+    contents.threads += count(pid, "task");
+    contents.descriptors += count(pid, "fd");
+  }
+  return contents;
 }
 
 RankPeak::Reading RankPeak::last_reading() const {

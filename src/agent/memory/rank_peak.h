@@ -13,6 +13,7 @@
 #include "agent/memory/ended_programs.h"
 #include "agent/memory/memory.h"
 #include "image/group_memory/group_memory.h"
+#include "protocol/drain/deadline.h"
 #include "protocol/move/memory_needs.h"
 
 namespace ferry::agent {
@@ -29,6 +30,7 @@ class RankPeak {
     std::uint64_t possible_bytes = 0;  // the same, with what its ended children may have added
     std::uint64_t carried_bytes = 0;   // by a drain: `bytes`, with its share of its group's memory
     protocol::move::Peak peak;
+    protocol::drain::RankContents contents;  // only in NodeMemory's sample
   };
 
   RankPeak(int keeper_pid, Counts counts,
@@ -45,6 +47,7 @@ class RankPeak {
   // From /proc. Ended children's huge pages count only up to those children's own marks, which
   // only a stopped rank shows; see Checkpointer::children_marks_bytes().
   Reading read(std::uint64_t children_marks_bytes = 0);
+  protocol::drain::RankContents count_contents();  // of the processes that read() has last found
   Reading last_reading() const;
   const protocol::move::Peak& earlier() const { return earlier_; }  // on other nodes
 

@@ -147,6 +147,7 @@ drain::NodeState DrainDriver::sample() const {
   };
   node.profile = [this](Rank rank) { return transfer_of(rank).profile_of(rank); };
   node.free_memory_bytes = [this] { return move_context_.memory.meter().spare_bytes(); };
+  node.contents = [this](Rank rank) { return move_context_.memory.contents_of(rank); };
   node.cpus = usable_cpu_count();
   node.has_spare_cpus = [this] { return has_spare_cpus(move_context_); };
   node.can_raise_cpu_share = CpuShare::can_be_raised();

@@ -1,6 +1,7 @@
 #include "agent/moves/drain_forecast.h"
 
 #include "agent/moves/gpu_cargo.h"
+#include "agent/moves/rank_profile.h"
 #include "agent/rounds.h"
 
 namespace ferry::agent {
@@ -20,6 +21,12 @@ bool is_far_off(std::uint64_t known_bytes, std::uint64_t bytes) {
   return high - low > high / 16;
 }
 
+// So do the children and the open files of a small rank.
+bool is_far_off(protocol::drain::RankContents known, protocol::drain::RankContents contents) {
+  const auto [low, high] = std::minmax({known.work(), contents.work()});
+  return low == Duration() || high - low > std::max(high / 16, timeouts::drain_forecast_noise);
+}
+
 }  // namespace
 
 DrainForecast::DrainForecast(MoveContext& move_context)
@@ -36,8 +43,11 @@ protocol::drain::Cargo DrainForecast::cargo() const {
   protocol::drain::Cargo cargo = gpu_cargo(move_context_);
   cargo.bytes += move_context_.local_files.bytes;
   cargo.file_work += move_context_.local_files.file_work;
-  for (const auto& [rank, bytes] : memory_bytes_)
-    cargo.bytes += move_context_.hosts(rank) ? bytes : 0;
+  for (const auto& [rank, bytes] : memory_bytes_) {
+    if (!move_context_.hosts(rank)) continue;
+    cargo.bytes += bytes;
+    if (contents_.contains(rank)) cargo.add_rank(contents_.at(rank), usable_cpu_count());
+  }
   return cargo;
 }
 
@@ -54,9 +64,11 @@ void DrainForecast::schedule() {
 void DrainForecast::look() {
   schedule();
   std::erase_if(memory_bytes_, [&](const auto& each) { return !move_context_.hosts(each.first); });
+  std::erase_if(contents_, [&](const auto& each) { return !move_context_.hosts(each.first); });
   for (const auto& [rank, size] : move_context_.memory.last_sample()) {
     if (is_far_off(memory_bytes_[rank], size.carried_bytes))
       memory_bytes_[rank] = size.carried_bytes;
+    if (is_far_off(contents_[rank], size.contents)) contents_[rank] = size.contents;
   }
   const bool is_at_rest = move_context_.cordon == protocol::Cordon::open &&
                           move_context_.leaving.empty() && !move_context_.ended;

@@ -30,6 +30,7 @@ class DrainForecast {
 
   MoveContext& move_context_;
   Sizes memory_bytes_;  // of the running ranks; an entry changes only when it is far off
+  std::map<Rank, protocol::drain::RankContents> contents_;  // likewise
   bool is_measured_ = false;
   Instant next_probe_;        // never while a probe is under way
   Duration late_interval_{};  // between probes, while a drain would outlast its notice

@@ -27,6 +27,8 @@ constexpr Duration announced_deadline_max = 1h;
 constexpr Duration announced_deadline_jitter = 2s;
 // How often the estimate of a drain takes up the ranks' sampled sizes.
 constexpr Duration drain_forecast_interval = 1s;
+// A smaller change in the work on one rank is not worth a report to the root.
+constexpr Duration drain_forecast_noise = 50ms;
 // The interval between measurements of the link for the estimate of a drain. Each takes the link
 // from the job for up to half a second.
 constexpr Duration drain_forecast_probe_interval = 30min;

@@ -267,7 +267,8 @@ Result<Fd> open_namespace(int pid, const char* name) {
   return open_file(path, O_RDONLY);
 }
 
-// Only a process with one thread can enter another's namespaces.
+// Only a process with one thread can enter another's namespaces. A fork would copy the page tables
+// of an agent that has threads and buffers for each rank, and make all of those threads fault.
 Result<> mount_in_child(int pid, const std::vector<Bind>& binds, decltype(make_binds) make) {
   if (binds.empty()) return {};
   const Fd user = FERRY_TRY(open_namespace(pid, "ns/user"));
@@ -277,9 +278,11 @@ Result<> mount_in_child(int pid, const std::vector<Bind>& binds, decltype(make_b
   std::vector<BindSource> sources = FERRY_TRY(find_sources(binds));
   std::array kept{user.get(), mounts.get(), report.write_end.get()};
   std::ranges::sort(kept);
-  const pid_t child = _Fork();
+  const WatchedThread watched(0);
+  const pid_t child = vfork();  // NOLINT(*.vfork,*.Vfork)
   if (child < 0) return fail_errno("cannot start a process to mount {}", binds.front().to);
   if (child == 0) {
+    watched.watch_caller_instead();
     // If it hangs in a file system, it must not keep the host's sockets and locks.
     unsigned first = 0;
     for (const int number : kept) {
@@ -292,11 +295,7 @@ Result<> mount_in_child(int pid, const std::vector<Bind>& binds, decltype(make_b
   }
   report.write_end.reset();
   BindFailure failure{0, EINTR};
-  {
-    const WatchedThread watched(child);
-    std::ignore =
-        read_exactly(report.read_end.get(), std::as_writable_bytes(std::span(&failure, 1)));
-  }
+  std::ignore = read_exactly(report.read_end.get(), std::as_writable_bytes(std::span(&failure, 1)));
   waitpid(child, nullptr, 0);
   errno = failure.error_number;
   if (errno == 0) return {};

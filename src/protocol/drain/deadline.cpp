@@ -21,11 +21,31 @@ constexpr double share_for_patience = 0.03;
 // A link that carries next to nothing must not overflow a Duration.
 constexpr double copy_seconds_max = 1e8;
 
+// The threads of an agent share its mappings and descriptors, so further CPUs gain little.
+constexpr std::uint32_t ranks_rebuilt_at_once_max = 4;
+
+// Not timeouts: what each costs a freeze. See journal/bugs/full-node-misses-deadline.md.
+constexpr double seconds_per_process = 0.015;
+constexpr double seconds_per_thread = 0.002;
+constexpr double seconds_per_descriptor = 0.0002;
+
 }  // namespace
+
+Duration RankContents::work() const {
+  return from_seconds(processes * seconds_per_process + threads * seconds_per_thread +
+                      descriptors * seconds_per_descriptor);
+}
+
+void Cargo::add_rank(RankContents contents, std::uint32_t cpus) {
+  const Duration work = contents.work();
+  work_of_all_ranks += work / std::min(cpus, ranks_rebuilt_at_once_max);
+  work_of_slowest_rank = std::max(work_of_slowest_rank, work);
+}
 
 Duration Cargo::copy_time(double bytes_per_second) const {
   const double seconds = static_cast<double>(bytes) / bytes_per_second;
-  return from_seconds(std::min(seconds, copy_seconds_max)) + file_work;
+  return from_seconds(std::min(seconds, copy_seconds_max)) + file_work +
+         std::max(work_of_all_ranks, work_of_slowest_rank);
 }
 
 Duration patience_within(Duration time) {

@@ -11,10 +11,23 @@
 
 namespace ferry::protocol::drain {
 
+// What a rank has beside its memory.
+struct RankContents {
+  std::uint32_t processes = 0;
+  std::uint32_t threads = 0;
+  std::uint32_t descriptors = 0;
+
+  Duration work() const;  // to capture and rebuild them
+};
+
 // What a drain has to do while the ranks are frozen, if nothing was sent ahead.
 struct Cargo {
   std::uint64_t bytes = 0;  // of memory and of local files
   Duration file_work{};     // to walk the local directories, and to sync the files on arrival
+  Duration work_of_all_ranks{};
+  Duration work_of_slowest_rank{};
+
+  void add_rank(RankContents contents, std::uint32_t cpus);  // `cpus` is above zero
 
   // `bytes_per_second` is above zero.
   Duration copy_time(double bytes_per_second) const;

@@ -45,7 +45,10 @@ std::map<NodeId, SpareTrial::Load> DrainTask::find_loads(const NodeState& node) 
 
 Cargo DrainTask::cargo_of(const NodeState& node) const {
   Cargo cargo = node.local_files;
-  for (const Rank rank : remaining(node)) cargo.bytes += bytes_of(rank, node);
+  for (const Rank rank : remaining(node)) {
+    cargo.bytes += bytes_of(rank, node);
+    cargo.add_rank(node.contents(rank), node.cpus);
+  }
   return cargo;
 }
 

@@ -66,6 +66,7 @@ struct NodeState {
   std::function<std::uint64_t(Rank)> memory_bytes;   // of a running rank; 0 once it is exiting
   std::function<move::RankProfile(Rank)> profile;    // of a move that awaits its freeze
   std::function<std::uint64_t()> free_memory_bytes;  // with every rank at its peak
+  std::function<RankContents(Rank)> contents = [](Rank) { return RankContents(); };
   std::uint32_t cpus = 1;
   std::function<bool()> has_spare_cpus = [] { return true; };
   bool can_raise_cpu_share = true;  // so that its senders get more than one process does
@@ -233,7 +234,7 @@ class DrainTask {
     std::set<NodeId> doubted;          // have refused its files once; a second refusal is final
     std::optional<Instant> closed_at;  // when it arrived or was given up; no attempt follows
     bool is_inseparable = false;       // its group starts only when all of it can
-    bool risks_peaks = false;          // every destination has turned it down before a deadline
+    bool risks_peaks = false;          // it has been turned down for memory before a deadline
     // These three end with the start of its next attempt.
     bool holds_freeze = false;   // a drain's other moves wait for that attempt
     bool bars_order = false;     // the order cannot succeed now, so its other moves are called off

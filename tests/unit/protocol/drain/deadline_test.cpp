@@ -59,5 +59,19 @@ TEST(Cargo, CountsTheWorkOnFilesAndSurvivesADeadLink) {
   EXPECT_LT(in(30s).latest_freeze(Cargo{UINT64_MAX}.copy_time(1), {}), start);
 }
 
+Duration time_for(int ranks, RankContents each, std::uint32_t cpus) {
+  Cargo cargo;
+  for (int rank = 0; rank < ranks; ++rank) cargo.add_rank(each, cpus);
+  return cargo.copy_time(1e9);
+}
+
+TEST(Cargo, CountsRanksThreadsAndOpenFiles) {
+  EXPECT_LT(time_for(4, {1, 3, 20}, 4), 50ms);
+  EXPECT_GT(time_for(192, {1, 3, 20}, 192), 1s);
+  EXPECT_GT(time_for(192, {1, 3, 20}, 1), 4s);
+  EXPECT_GT(time_for(1, {1, 5'000, 20}, 192), 10s);  // further CPUs do not help one rank
+  EXPECT_GT(time_for(1, {1, 3, 15'000}, 192), 3s);
+}
+
 }  // namespace
 }  // namespace ferry::protocol::drain
