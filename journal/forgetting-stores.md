@@ -25,7 +25,8 @@ A stale line about such a copy does no harm, since the later copy that stays mak
 
 ## What it rests on
 
-The simulator of stores lets any party forget after any step, with no regard for age, and checks that no synced version is off the record and that no obsolete store is applied.
+The simulator of stores lets any party forget after any step of a running job, with no regard for age, and checks that no synced version is off the record and that no obsolete store is applied.
+At first it also let them forget after the job's end, and seed 1,602 left a record that never closed: a holder had forgotten a removal before the command heard of it. So a writer forgets only when it learns of a commit.
 
 A log is replaced by a synced draft, under no lock. A line that another command appends to the launcher's log in that moment is lost. That takes two commands at work on a job that is still moving ranks, and the nodes' logs have the same news.
 If the hosts do not share `$FERRY_HOME`, a writer cannot see the other logs. A store that was forgotten may then count as open until its holder has answered.

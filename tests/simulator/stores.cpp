@@ -103,7 +103,7 @@ class Site {
     }
     launcher_.note(any_node().memory.for_report());
     if (one_in(3)) (one_in(3) ? launcher_ : any_node()).flush();
-    if (one_in(3)) forget(one_in(3) ? launcher_ : any_node());
+    if (runs_ && one_in(3)) forget(one_in(3) ? launcher_ : any_node());
     if (strikes(30)) launcher_.crash();
     if (strikes(10)) crash(any_node());
     check();

@@ -115,8 +115,15 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
   return std::nullopt;
 }
 
-// A table or a log keeps at least this many of its latest entries, whatever they say.
+// A log keeps this many of its latest entries, whatever they say, and a table about as many.
 constexpr std::size_t latest_entries = 64;
+
+// Only then is anything forgotten. Once the job has ended, a command waits for each removal.
+bool tells_of_commit(const StoreEntries& entries) {
+  return std::ranges::any_of(entries, [](const StoreEntry& entry) {
+    return entry.stage == StoreStage::live && !entry.ranks.empty();
+  });
+}
 
 // Without this writer's word that they are removed, their stores would count as open again.
 Result<std::set<std::uint64_t>> find_copies_open_in_other_logs(JobId job, const std::string& own) {
@@ -197,12 +204,12 @@ void StoreLog::note(const StoreEntries& entries) {
   for (const StoreEntry& entry : news)
     backlog_.push_back(entry.is_whole_copy() ? entry : table_.latest(entry));
   if (!news.empty() || has_failed_) start_writing();
-  forget_if_due(entries);
+  for (const StoreEntry& entry : entries) noted_copies_.insert(entry.copy);
+  if (tells_of_commit(news)) forget_if_due();
 }
 
-void StoreLog::forget_if_due(const StoreEntries& noted) {
-  for (const StoreEntry& entry : noted) noted_copies_.insert(entry.copy);
-  if (table_.size() < size_after_forgetting_ + std::max(latest_entries, noted.size())) return;
+void StoreLog::forget_if_due() {
+  if (table_.size() < size_after_forgetting_ + latest_entries) return;
   table_.forget_spent_copies(std::exchange(noted_copies_, {}));
   size_after_forgetting_ = table_.size();
 }
@@ -293,8 +300,9 @@ Result<> StoreLog::write(const StoreEntries& entries, const std::optional<Record
   FERRY_TRY(append_store_log(job_, writer_, entries));
   lines_ += entries.size();
   for (const StoreEntry& entry : entries) FERRY_TRY(point_to_holder(entry));
-  if (record) return write_record(*record, writer_);
-  compact_if_due();
+  if (record) FERRY_TRY(write_record(*record, writer_));
+  if (tells_of_commit(entries)) compact_if_due();
+  if (record) return {};
   if (is_idle && !std::exchange(has_swept_, true)) remove_expired_logs(writer_);
   if (!is_idle || std::ranges::count(entries, writer_, &StoreEntry::holder) == 0) return {};
   StoreTable logged;

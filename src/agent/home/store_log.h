@@ -55,7 +55,7 @@ class StoreLog : public std::enable_shared_from_this<StoreLog> {
   void write_backlog();
   Result<> write(const StoreEntries& entries, const std::optional<Record>& record, bool is_idle);
   Result<> point_to_holder(const StoreEntry& copy);
-  void forget_if_due(const StoreEntries& noted);
+  void forget_if_due();
   void compact_if_due();
 
   const JobId job_;
