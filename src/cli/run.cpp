@@ -40,6 +40,7 @@
 #include "image/local/in_time.h"
 #include "net/interfaces.h"
 #include "scheduler/allocation.h"
+#include "scheduler/members.h"
 #include "scheduler/variables.h"
 
 namespace ferry::cli {
