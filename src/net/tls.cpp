@@ -15,6 +15,9 @@ constexpr std::string_view identity_prefix = "ferry-job-";
 constexpr std::string_view ticket_prefix = "ferry-ask-";
 static_assert(ticket_prefix.size() == identity_prefix.size());
 
+// Some builds of OpenSSL prefer P-384, which costs 27 times as much. See journal/key-exchange.md.
+constexpr const char* key_exchanges = "X25519:P-256";
+
 // An identity has 256 bytes at most, and a host's name alone may have nearly as many.
 std::string short_form(const Address& address) {
   return fmt::format("{:.128}:{}", address.host, address.port);
@@ -60,6 +63,7 @@ SSL_CTX* make_context() {
   FERRY_CHECK(context != nullptr);
   const bool configured = SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                           SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+                          SSL_CTX_set1_groups_list(context, key_exchanges) == 1 &&
                           SSL_CTX_set_num_tickets(context, 0) == 1;
   FERRY_CHECK(configured);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
