@@ -6,7 +6,6 @@
 #include "agent/moves/rank_profile.h"
 #include "agent/moves/source/cpu_share.h"
 #include "base/log.h"
-#include "base/warning_signals.h"
 
 namespace ferry::agent {
 
@@ -245,13 +244,7 @@ void DrainDriver::act(const drain::AdvanceHandover& advance) {
 }
 
 void DrainDriver::act(const drain::WarnOfLateness& warning) {
-  why_late_ = warning.reason;
-  if (warning.signal != 0) {
-    why_late_ +=
-        fmt::format("; all ranks get SIG{}, and run on until then", name_of_signal(warning.signal));
-    move_context_.tree.signal_job(warning.signal);
-  }
-  move_context_.tree.record(Note{Note::Kind::late, why_late_, true});
+  why_late_ = move_context_.late_warning.warn(warning.reason, warning.signal);
 }
 
 void DrainDriver::act(const drain::CloseGate& close) {

@@ -58,6 +58,7 @@ void Moves::reopen_if_free(const std::string& for_drains, const std::string& cau
       if (task.is_drain()) task.cancel(for_drains);
     }
     power_off_ = never;
+    move_context_.late_warning.on_opening();
     move_context_.is_doomed = false;
     move_context_.set_cordon(protocol::Cordon::open);
     move_context_.tree.record(Note{Note::Kind::reopened, cause, unasked});

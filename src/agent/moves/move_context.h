@@ -9,6 +9,7 @@
 #include "agent/memory/node_memory.h"
 #include "agent/moves/fences.h"
 #include "agent/moves/gates.h"
+#include "agent/moves/late_warning.h"
 #include "agent/moves/local_stores.h"
 #include "agent/moves/meter.h"
 #include "agent/moves/partings.h"
@@ -66,6 +67,7 @@ struct MoveContext {
                     [this](Rank rank) { return leaving.contains(rank); }};
   std::function<void(std::uint64_t copy)> on_copy_given_up;  // as in Seals
   NodeMemory memory{context, ranks};
+  LateWarning late_warning{context, tree, on_change};
   std::map<move::MoveId, OutgoingTransfer*> outgoing;
   std::map<Rank, OutgoingTransfer*> leaving;
   std::uint64_t copy_memory_bytes = 0;  // that those transfers have reserved

@@ -72,6 +72,7 @@ void Moves::advance() {
   if (std::exchange(reported_stalls_, stalls_ready()) != stalls_ready())
     move_context_.tree.report_now();
   move_context_.throttle->set_rate(find_cap());
+  move_context_.late_warning.advance(find_standing());
   std::size_t frozen = 0;
   bool replays = false;
   for (const auto& [rank, transfer] : move_context_.leaving) {
@@ -93,6 +94,15 @@ std::uint64_t Moves::find_cap() {
     if (cap > 0 && (lowest_cap == 0 || cap < lowest_cap)) lowest_cap = cap;
   }
   return lowest_cap;
+}
+
+LateWarning::Standing Moves::find_standing() {
+  using enum LateWarning::Standing;
+  if (move_context_.ended || move_context_.running_ranks() == 0) return empty;
+  if (!move_context_.leaving.empty()) return leaving;
+  const DrainDriver* task = find_drain();
+  if (task == nullptr) return given_up;
+  return task->machine().has_time_for_machine() ? leaving : held_up;
 }
 
 std::uint32_t Moves::stalls_ready() const {

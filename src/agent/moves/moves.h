@@ -103,6 +103,7 @@ class Moves {
   void answer_when_in_tree(Caller caller);
   void advance();
   std::uint64_t find_cap();
+  LateWarning::Standing find_standing();
   std::uint32_t stalls_ready() const;
 
   MoveContext move_context_;

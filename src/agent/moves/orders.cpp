@@ -189,7 +189,10 @@ DrainDriver& Moves::drain_for(Party party, const move::MoveOptions& move_options
 }
 
 DrainDriver& Moves::drain(const move::MoveOptions& move_options, bool unasked) {
-  if (move_options.deadline) note_deadline(*move_options.deadline);
+  if (move_options.deadline) {
+    note_deadline(*move_options.deadline);
+    move_context_.late_warning.on_deadline(*move_options.deadline, !unasked);
+  }
   // SIGTERM has a deadline too, but may only end the agent.
   move_context_.is_doomed |=
       holds_.has(Holder::health) || (move_options.deadline && !holds_.has(Holder::sigterm));

@@ -264,6 +264,7 @@ void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& reques
   if (must_follow()) ++attempts.failures_apart;
   if (waits_for_machine(rank, lack, node, now)) {
     awaits_machine_ = true;
+    crowds_ = request.may_oversubscribe && must_crowd(node, now);
     attempts.answers_without_room = 1;
     return;
   }

@@ -199,6 +199,7 @@ class DrainTask {
   bool wants_pace(const NodeState& node) const;  // whether on_pace() could still change the plan
   bool is_drain() const { return !ranks_ && !options_.dry_run; }
   bool awaits_machine() const { return awaits_machine_ && !done_ && !cancelled(); }
+  bool has_time_for_machine() const { return awaits_machine() && !crowds_; }
   // For the node's report, which must go to the root at once when this changes.
   std::uint32_t stalls_ready() const { return common_stalls_.stalls_ready(); }
   bool cancelled() const { return !cancel_reason_.empty(); }
@@ -394,6 +395,7 @@ class DrainTask {
   PrecopyBudget precopy_budget_;
   std::optional<Rank> measuring_link_;  // not for the planner; it is in moving_
   bool awaits_machine_ = false;         // the root's last answer had no room, and one may come
+  bool crowds_ = false;                 // must_crowd() held at that answer
   std::set<std::pair<NodeId, Generation>> useless_machines_;  // that were borrowed for this node
   bool has_new_pace_ = false;                                 // that precopy_budget_ has not seen
   std::vector<Rank> planned_;           // the ranks of moving_ that planner_ was made for
