@@ -7,7 +7,7 @@ class Request {
  public:
   Request(net::Loop& loop, const net::Target& target, const net::Credentials& credentials,
           Bytes message, Duration timeout, std::function<void(Result<Response>)> done,
-          net::Packets packets)
+          net::Packets packets, net::Task on_connected)
       : message_(std::move(message)), done_(std::move(done)), deadline_(loop) {
     deadline_.after(timeout, [this, target, timeout] {
       finish(tl::unexpected(Error{fmt::format("{} gave no answer in {:g} s",
@@ -19,7 +19,7 @@ class Request {
         [this](auto connection) {
           connection ? ask(*connection) : finish(tl::unexpected(connection.error()));
         },
-        packets);
+        packets, std::move(on_connected));
   }
 
  private:
@@ -56,9 +56,9 @@ class Request {
 net::Pending request(net::Loop& loop, const net::Target& target,
                      const net::Credentials& credentials, const protocol::LaunchRequest& message,
                      Duration timeout, std::function<void(Result<Response>)> done,
-                     net::Packets packets) {
+                     net::Packets packets, net::Task on_connected) {
   return std::make_shared<Request>(loop, target, credentials, encode(message), timeout,
-                                   std::move(done), packets);
+                                   std::move(done), packets, std::move(on_connected));
 }
 
 }  // namespace ferry::agent

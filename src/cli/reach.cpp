@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
+#include "cli/call_order.h"
 #include "cli/other_release.h"
 #include "net/callee_state.h"
 #include "net/echo.h"
@@ -21,7 +22,15 @@
 namespace ferry::cli {
 namespace {
 
-constexpr std::size_t calls_max = 128;
+// A command searches several times, and should get past the nodes that are off only once.
+thread_local std::map<JobId, NodeId> last_reached;
+
+std::vector<NodeId> with_last_reached_second(JobId job, std::vector<NodeId> nodes) {
+  if (!last_reached.contains(job)) return nodes;
+  const auto last = std::ranges::find(nodes, last_reached.at(job));
+  if (last != nodes.end() && last != nodes.begin()) std::rotate(nodes.begin() + 1, last, last + 1);
+  return nodes;
+}
 
 Duration until(Instant limit, Duration at_most) {
   return limit == never ? at_most : std::clamp<Duration>(limit - Clock::now(), 0s, at_most);
@@ -37,29 +46,44 @@ class Search {
         done_(std::move(done)),
         limit_(limit),
         request_(std::move(request)),
+        next_step_(loop),
         next_call_(loop) {
-    next_call_.after(0s, [this] { widen(); });
+    next_call_.after(0s, [this] { fill_up(); });
   }
 
  private:
-  // Doubles the calls under way, so that a rack of silent nodes costs little time.
-  void widen() {
+  CallOrder begin_order() {
+    std::vector<NodeId> machines = candidates_;
+    gone_ =
+        std::erase_if(machines, [&](NodeId node) { return contact_.nodes.at(node).is_vacant(); });
+    return CallOrder(machines);
+  }
+
+  void fill_up() {
     // A command that runs for long may have seen every machine of the job replaced.
-    if (gone_ == contact_.nodes.size() && contact_.learn_from_file())
-      called_ = gone_ = refused_afar_ = 0;
-    const std::size_t wanted = std::clamp<std::size_t>(2 * calls_.size(), 1, calls_max);
-    while (calls_.size() < wanted && called_ < candidates_.size()) call(candidates_[called_++]);
+    if (gone_ == contact_.nodes.size() && contact_.learn_from_file()) {
+      refused_afar_ = 0;
+      order_ = begin_order();
+    }
+    next_step_.cancel();
     if (gone_ == contact_.nodes.size() && refused_afar_ > 0 && !has_ended_)
       return next_call_.after(until(limit_, timeouts::echo_answer), [this] { finish(failure()); });
-    if (calls_.empty()) return finish(failure());
-    next_call_.after(timeouts::agent_call_head_start, [this] { widen(); });
+    if (order_.is_over()) return finish(failure());
+    take(order_.fill_up());
+  }
+
+  void take(const CallOrder::Step& step) {
+    for (const NodeId node : step.dropped) calls_.erase(node);
+    for (const NodeId node : step.called) call(node);
+    next_step_.after(timeouts::agent_call_head_start, [this] { take(order_.take_step()); });
   }
 
   void call(NodeId node) {
-    if (contact_.nodes.at(node).is_vacant()) return void(++gone_);
-    calls_[node] = agent::request(loop_, contact_.nodes.at(node).address, contact_.credentials,
-                                  request_, until(limit_, timeouts::agent_ping),
-                                  [this, node](const auto& answer) { hear(node, answer); });
+    calls_[node] = agent::request(
+        loop_, contact_.nodes.at(node).address, contact_.credentials, request_,
+        until(limit_, timeouts::agent_ping),
+        [this, node](const auto& answer) { hear(node, answer); }, net::Packets::usual,
+        [this, node] { order_.on_connected(node); });
   }
 
   void hear(NodeId node, const Result<agent::Response>& answer) {
@@ -82,15 +106,20 @@ class Search {
     kind_ = error.kind;
     if (kind_ == ErrorKind::job_not_served || net::judge_callee(error) != net::CalleeState::unknown)
       ++gone_;
-    if (net::is_refusal(error) && !is_on_this_host(node) && ++refused_afar_ <= calls_max)
+    if (net::is_refusal(error) && !is_on_this_host(node) && ++refused_afar_ <= CallOrder::calls_max)
       echoes_.push_back(
           net::request_echo(loop_, contact_.nodes[node].address, [this] { has_echo_ = true; }));
     absence_ = number == ETIMEDOUT || number == EPROTONOSUPPORT ? number : 0;
     if (first_error_.empty()) {
       first_error_ = fmt::format("{}: {}", contact_.nodes[node].name, error.message);
     }
+    end_call(node);
+  }
+
+  void end_call(NodeId node) {
     calls_.erase(node);
-    next_call_.after(0s, [this] { widen(); });
+    order_.on_ended(node);
+    next_call_.after(0s, [this] { fill_up(); });
   }
 
   bool is_on_this_host(NodeId node) const {
@@ -117,6 +146,8 @@ class Search {
   }
 
   void finish(Result<Reached> outcome) {
+    if (outcome) last_reached[contact_.credentials.job] = outcome->node;
+    next_step_.cancel();
     next_call_.cancel();
     calls_.clear();
     echoes_.clear();
@@ -129,13 +160,14 @@ class Search {
   OnReached done_;
   Instant limit_;
   protocol::LaunchRequest request_;
+  std::size_t gone_ = 0;
+  CallOrder order_ = begin_order();
+  net::Timer next_step_;
   net::Timer next_call_;
   std::map<NodeId, net::Pending> calls_;
   std::set<NodeId> called_again_;
   std::vector<net::Pending> echoes_;
-  bool has_echo_ = false;  // from a node that has refused the call
-  std::size_t called_ = 0;
-  std::size_t gone_ = 0;
+  bool has_echo_ = false;         // from a node that has refused the call
   std::size_t refused_afar_ = 0;  // those of gone_ for which a firewall may have answered
   bool has_ended_ = false;        // as an agent remembers
   ErrorKind kind_{};              // of the last node that was given up
@@ -313,7 +345,9 @@ Result<protocol::LaunchReply> ask_agent(const protocol::Address& address,
 
 net::Pending reach_agent(net::Loop& loop, const Contact& contact, std::vector<NodeId> candidates,
                          OnReached done, Instant limit) {
-  return std::make_shared<Search>(loop, contact, std::move(candidates), std::move(done), limit);
+  return std::make_shared<Search>(
+      loop, contact, with_last_reached_second(contact.credentials.job, std::move(candidates)),
+      std::move(done), limit);
 }
 
 net::Pending reach_any_agent(net::Loop& loop, const Contact& contact, OnReached done) {

@@ -18,9 +18,12 @@
 namespace ferry::cli {
 namespace {
 
-bool any_agent_answers(const Contact& contact) {
+// The others may be off, and would each be waited for.
+bool any_agent_in_touch_answers(const Contact& contact, const protocol::tree::Overview& overview) {
+  std::vector<NodeId> nodes = contact.all_nodes();
+  std::erase_if(nodes, [&](NodeId node) { return !overview.nodes[node].in_touch; });
   net::Loop loop;
-  return await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); })
+  return await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, nodes, done); })
       .has_value();
 }
 
@@ -86,10 +89,12 @@ Result<> check_returned(const Contact& contact) {
   return {};
 }
 
-Result<int> await_end(const Contact& contact, const Contact& hosts, const Contact& holders,
+Result<int> await_end(const Contact& contact, const protocol::tree::Overview& overview,
                       bool has_other_launcher, bool was_launcher_here) {
   const Instant limit = Clock::now() + timeouts::stop;
-  while (any_agent_answers(contact) || !is_over(hosts)) {
+  const Contact hosts = hosts_of_ranks(contact, overview);
+  const Contact holders = holders_of_stores(contact, overview);
+  while (any_agent_in_touch_answers(contact, overview) || !is_over(hosts)) {
     if (has_other_launcher && lacks_launcher(contact)) {
       has_other_launcher = false;
       FERRY_TRY(attach(contact, {}));
@@ -122,8 +127,7 @@ Result<int> stop(const std::string& job) {
   // The agents stay until somebody has taken the output, which a suspended launcher cannot.
   const bool has_other_launcher = overview.attended && !is_suspended(overview.facts);
   if (!has_other_launcher) FERRY_TRY(attach(contact, {}));
-  return await_end(contact, hosts_of_ranks(contact, overview), holders_of_stores(contact, overview),
-                   has_other_launcher, was_launcher_here);
+  return await_end(contact, overview, has_other_launcher, was_launcher_here);
 }
 
 }  // namespace

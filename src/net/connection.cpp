@@ -132,14 +132,14 @@ void Connection::break_off(Error error) {
 
 Pending dial_agent(Loop& loop, const Target& target, const Credentials& credentials,
                    Duration timeout, std::function<void(Result<std::shared_ptr<Connection>>)> done,
-                   Packets packets) {
+                   Packets packets, Task on_connected) {
   return call(
       loop, target, credentials, {.role = Introduction::Role::command}, timeout,
       [&loop, done = std::move(done)](Result<TlsSocket> socket) {
         if (!socket) return done(tl::unexpected(socket.error()));
         done(Connection::make(loop, std::move(*socket)));
       },
-      packets);
+      packets, std::move(on_connected));
 }
 
 }  // namespace ferry::net

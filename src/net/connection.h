@@ -70,6 +70,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 [[nodiscard]] Pending dial_agent(Loop& loop, const Target& target, const Credentials& credentials,
                                  Duration timeout,
                                  std::function<void(Result<std::shared_ptr<Connection>>)> done,
-                                 Packets packets = Packets::usual);
+                                 Packets packets = Packets::usual, Task on_connected = {});
 
 }  // namespace ferry::net

@@ -8,17 +8,19 @@ namespace {
 class Call {
  public:
   Call(Loop& loop, const Target& target, const Credentials& credentials, const Introduction& own,
-       Duration timeout, std::function<void(Result<TlsSocket>)> done, Packets packets)
+       Duration timeout, std::function<void(Result<TlsSocket>)> done, Packets packets,
+       Task on_connected)
       : claim_{credentials.key}, done_(std::move(done)), timer_(loop) {
     const Instant deadline = Clock::now() + timeout;
-    const auto on_connected = [=, this, &loop, job = credentials.job,
-                               by_ticket = credentials.is_ticket](Result<Fd> socket) {
+    const auto hear = [=, this, &loop, job = credentials.job,
+                       by_ticket = credentials.is_ticket](Result<Fd> socket) {
       if (!socket) return finish(tl::unexpected(socket.error()));
+      if (on_connected) on_connected();
       claim_.callee = Callee::of(job, target.listed, socket->get());
       claim_.callee.by_ticket = by_ticket;
       shake_hands(loop, std::move(*socket), own, to_string(target.dialed()), deadline);
     };
-    connecting_ = connect_to(loop, target, timeout, on_connected, packets);
+    connecting_ = connect_to(loop, target, timeout, hear, packets);
   }
 
  private:
@@ -96,8 +98,9 @@ Result<Introduced> Handshake::conclude() {
 
 Pending call(Loop& loop, const Target& target, const Credentials& credentials,
              const Introduction& own, Duration timeout, std::function<void(Result<TlsSocket>)> done,
-             Packets packets) {
-  return std::make_shared<Call>(loop, target, credentials, own, timeout, std::move(done), packets);
+             Packets packets, Task on_connected) {
+  return std::make_shared<Call>(loop, target, credentials, own, timeout, std::move(done), packets,
+                                std::move(on_connected));
 }
 
 }  // namespace ferry::net

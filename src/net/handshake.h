@@ -41,10 +41,11 @@ class Handshake {
   std::size_t bytes_read_ = 0;
 };
 
-// Connects and shakes hands as the client.
+// Connects and shakes hands as the client. `on_connected` is called between the two, and must not
+// end the call.
 [[nodiscard]] Pending call(Loop& loop, const Target& target, const Credentials& credentials,
                            const Introduction& own, Duration timeout,
                            std::function<void(Result<TlsSocket>)> done,
-                           Packets packets = Packets::usual);
+                           Packets packets = Packets::usual, Task on_connected = {});
 
 }  // namespace ferry::net
