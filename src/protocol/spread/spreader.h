@@ -4,11 +4,14 @@
 // its slots if those are fewer. Each crowded node decides for its own ranks. A move goes only to a
 // node that then has fewer ranks than the crowded one had, so ranks do not go to and fro.
 //
+// All crowded nodes share the empty ones out by one rule, from the same view, so they move at once.
+//
 // Ranks move by whole groups. Those that began on one node move together if they can, even if they
 // are independent.
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <utility>
 #include <variant>
@@ -52,6 +55,10 @@ class Spreader {
   struct Candidate {
     NodeId node = 0;
     Incarnation incarnation = 0;
+    bool is_contested = false;  // another group comes first there
+  };
+  struct Vacancy {
+    Incarnation incarnation = 0;
     Instant since;
   };
   struct Failure {
@@ -63,9 +70,12 @@ class Spreader {
   std::size_t share_of(NodeId node) const;
   std::vector<std::vector<Rank>> movable_groups(const NodeState& node) const;
   bool has_room(const NodeView& view, std::size_t count, std::size_t running, Instant now) const;
-  const NodeView* choose(std::span<const NodeView> nodes, std::span<const Rank> group,
-                         std::size_t running, Instant now) const;
-  void propose(const NodeView& view, std::vector<Rank> group, bool is_calm, Instant now);
+  void note_vacancies(std::span<const NodeView> nodes, std::size_t running, Instant now);
+  std::vector<NodeId> find_best(std::span<const NodeView> nodes, std::span<const Rank> group,
+                                std::size_t running, Instant now) const;
+  std::set<NodeId> find_guests(std::span<const NodeView> nodes) const;
+  Candidate share_out(std::span<const NodeView> nodes, std::vector<NodeId> best, NodeId own) const;
+  void propose(Candidate candidate, std::vector<Rank> group, Instant now);
 
   const JobSpec& spec_;
   const NodeId self_;
@@ -74,9 +84,10 @@ class Spreader {
   Instant next_view_;
   Duration view_interval_{};  // grows while no node has room; 0 after an opening
   bool awaits_view_ = false;
-  bool moving_ = false;  // to the candidate; no view is requested meanwhile
-  // The choice in every view since a time at which this node was idle, as it has been ever since.
-  std::optional<Candidate> candidate_;
+  std::optional<Candidate> moving_;  // no view is requested meanwhile
+  // The nodes with room in every view since a time after which this node has been idle, but for its
+  // own moves, and no node has had a drain.
+  std::map<NodeId, Vacancy> vacancies_;
   std::map<NodeId, Failure> failures_;  // the last failed move to each node
   std::vector<Action> actions_;
 };

@@ -1,6 +1,8 @@
 #include "protocol/spread/spreader.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include <list>
 
 #include "base/timeouts/rejoin.h"
 
@@ -124,6 +126,58 @@ TEST_F(SpreaderTest, TriesANodeThatRefusesEverMoreRarelyUntilItHasANewAgent) {
   EXPECT_LT(attempts, 12);
   rejoin(3);
   EXPECT_TRUE(run_for(long_enough));
+}
+
+// Nodes 0 to 11 have each taken in the rank of one of nodes 12 to 23, which are away. Nodes 24 and
+// up are empty.
+struct AfterAStorm : testing::Test {
+  static constexpr NodeId crowded = 12;
+
+  // The second and the destination of each crowded node's first move.
+  std::map<NodeId, std::pair<int, NodeId>> spread_over(NodeId empty, int seconds) {
+    std::vector<NodeView> nodes;
+    for (NodeId id = 0; id < 2 * crowded + empty; ++id) {
+      spec.nodes.push_back({.name = std::to_string(id), .slots = 4, .role = role_of(id)});
+      if (id < 2 * crowded) spec.first_nodes.push_back(id);
+      nodes.push_back({{.node = id, .incarnation = 1, .free_slots = 2}, id / crowded != 1});
+      if (id < crowded) nodes.back().report.ranks = {{id}, {id + crowded}};
+    }
+    std::list<Spreader> spreaders;
+    for (NodeId id = 0; id < crowded; ++id) spreaders.emplace_back(spec, id);
+    std::map<NodeId, std::pair<int, NodeId>> moves;
+    for (int second = 0; second <= seconds; ++second) {
+      NodeId id = 0;
+      for (auto spreader = spreaders.begin(); spreader != spreaders.end(); ++spreader, ++id) {
+        const NodeState node{{{id}, {id + crowded}}, true};
+        spreader->check(node, Instant() + second * 1s);
+        if (spreader->take_actions().empty()) continue;
+        spreader->on_cluster_view(nodes, node, Instant() + second * 1s);
+        for (const auto& action : spreader->take_actions())
+          moves[id] = {second, std::get<Spreader::Move>(action).to};
+      }
+    }
+    return moves;
+  }
+
+  JobSpec spec;
+  std::function<std::string(NodeId)> role_of = [](NodeId) { return ""; };
+};
+
+TEST_F(AfterAStorm, AllNodesMoveInTheSameSecondAndEachToAnotherSpare) {
+  const auto moves = spread_over(crowded, 60);
+  ASSERT_EQ(moves.size(), crowded);
+  for (const auto& [node, move] : moves) EXPECT_EQ(move, std::pair(10, 2 * crowded + node));
+}
+
+TEST_F(AfterAStorm, EachGroupGetsTheMachineOfItsRole) {
+  role_of = [](NodeId id) { return std::to_string(id < 2 * crowded ? id : 4 * crowded - 1 - id); };
+  const auto moves = spread_over(crowded, 60);
+  ASSERT_EQ(moves.size(), crowded);
+  for (const auto& [node, move] : moves) EXPECT_EQ(move, std::pair(10, 3 * crowded - 1 - node));
+}
+
+TEST_F(AfterAStorm, GroupsForWhichNoSpareIsLeftLetTheOthersGoFirst) {
+  EXPECT_THAT(spread_over(2, 19), testing::ElementsAre(testing::Key(0), testing::Key(1)));
 }
 
 }  // namespace
