@@ -6,13 +6,14 @@
 namespace ferry::protocol::tree {
 
 // Does not check the node first. If it is dead or unsuitable, it is given up like any other parent.
-void Member::attach(NodeId node) {
+void Member::attach(NodeId node, std::optional<NodeId> succeeds) {
   const bool was_root = !state_.parent;
   if (state_.parent) former_parents_.insert(state_.parent->node);
-  state_.parent = MemberState::Parent{.node = node, .heard = state_.now};
+  state_.parent = MemberState::Parent{.node = node, .heard = state_.now, .succeeds = succeeds};
   root_.end_term();
   state_.news_for_parent = true;
-  if (children_.contains(launcher_node)) children_.redirect(launcher_node, node);
+  if (children_.contains(launcher_node))
+    children_.redirect(launcher_node, {node, succeeds == state_.self.node});
   if (!was_root) return;
 
   RootBroadcast root_broadcast = state_.root_broadcast;
@@ -21,16 +22,23 @@ void Member::attach(NodeId node) {
   state_.adopt(std::move(root_broadcast));
 }
 
-void Member::detach() {
+void Member::detach(ParentSearch::Start start) {
   if (state_.parent) former_parents_.insert(state_.parent->node);
   state_.parent.reset();
   root_.begin_term();
-  search_.restart();
+  search_.restart(start);
   state_.adopt({.path = {state_.self.node},
                 .root_candidates = state_.root_broadcast.root_candidates,
                 .roll_call = state_.root_broadcast.roll_call,
                 .calls_retired = state_.root_broadcast.calls_retired});
   if (state_.own.version > 0 || state_.is_launcher()) search_.run_round();
+}
+
+// Other nodes still name the last root for a while, and would lead a search back to this one.
+void Member::succeed_root() {
+  if (!state_.parent || state_.is_leaf()) return;
+  detach(ParentSearch::Start::after_silence);
+  leave_former_parents();
 }
 
 void Member::beat() {
@@ -51,7 +59,8 @@ void Member::beat() {
                         .facts = state_.facts,
                         .dead = launcher_.dead(),
                         .gossip = state_.event_history.tell(state_.parent->event_history),
-                        .ledger_news = state_.job_ledger.tell(state_.parent->ledger_copy)});
+                        .ledger_news = state_.job_ledger.tell(state_.parent->ledger_copy),
+                        .succeeds = state_.parent->succeeds});
 }
 
 // Only one heartbeat is in flight at a time, so a burst of changes needs few messages.
@@ -75,7 +84,7 @@ void Member::handle(NodeId from, const Reply& reply) {
   const bool knows_better =
       state_.is_launcher() ? state_.keeps_waiting || launcher_.since_complete() < state_.timing.loss
                            : state_.table.hosts_ranks();
-  if (!state_.accepts_path(reply.root_broadcast.path) || (parent_gave_up && knows_better)) {
+  if (!state_.may_keep_path(reply.root_broadcast.path) || (parent_gave_up && knows_better)) {
     state_.root_broadcast.path = reply.root_broadcast.path;  // the search tries these nodes
     return detach();
   }
@@ -93,6 +102,7 @@ void Member::take_reply(const Reply& reply) {
   if (std::exchange(parent.incarnation, reply.parent) != reply.parent) parent.history_received = 0;
   leave_former_parents();
   parent.heard = state_.now;
+  parent.succeeds.reset();
   parent.reply_due = parent.troubled = false;
   // The parent has forgotten this child.
   state_.news_for_parent |= reply.received < parent.acknowledged;
@@ -127,10 +137,11 @@ void Member::take_reply(const Reply& reply) {
 
 void Member::handle(NodeId from, const Redirect& redirect) {
   if (state_.parent_node() != from) return;
+  if (redirect.to_next_root && !redirect.to && !state_.is_leaf()) return succeed_root();
   // Two nodes that retire at once may each name the other.
   const bool is_new = redirect.to && !former_parents_.contains(*redirect.to);
   if (is_new && *redirect.to < state_.spec.node_count() && *redirect.to != state_.self.node) {
-    attach(*redirect.to);
+    attach(*redirect.to, redirect.to_next_root ? std::optional(from) : std::nullopt);
   } else {
     detach();
     former_parents_.erase(from);

@@ -60,9 +60,9 @@ bool Children::turns_away(NodeId from, const Heartbeat& heartbeat) {
   } else if (state_.table.replaced().contains({from, heartbeat.incarnation})) {
     state_.send(from, Replaced{heartbeat.incarnation});
   } else if (state_.has_given_up() && !children_.contains(from)) {
-    redirect(from, std::nullopt);
+    redirect(from, {});
   } else if (state_.retired || (from_launcher && state_.parent)) {
-    redirect(from, state_.parent_node());
+    redirect(from, way_on_for(from, heartbeat.changes));
   } else {
     return false;
   }
@@ -79,6 +79,7 @@ void Children::on_broken_connection(NodeId node) {
 void Children::reply(NodeId node, Child& child) {
   Reply reply{child.incarnation, state_.self.incarnation, child.received, state_.root_broadcast,
               state_.facts};
+  if (!state_.is_closed()) reply.root_broadcast.next_parent = state_.self.node;
   reply.gossip = state_.event_history.tell(child.event_history);
   reply.ledger_news = state_.job_ledger.tell(child.ledger_copy);
   if (is_replica(node)) {
@@ -119,40 +120,65 @@ bool Children::is_replica(NodeId node) const {
   return false;
 }
 
-void Children::redirect(NodeId node, std::optional<NodeId> to) {
+void Children::redirect(NodeId node, Redirect order) {
   if (const auto child = children_.find(node); child != children_.end()) {
     child->second.leaving = true;
   }
-  state_.send(node, Redirect{to});
+  state_.send(node, order);
 }
 
 // Redirects the highest child to one of its siblings if there are too many. So orphans may attach
-// to any node, and still spread over the tree.
+// to any node, and still spread over the tree. A sibling that is leaving takes it only if all are.
 void Children::shed_surplus() {
   if (children_.size() <= count_max) return;
   std::vector<NodeId> relays;
+  std::vector<NodeId> closed;
   std::vector<NodeId> leaves;
   for (const auto& [node, child] : children_) {
-    if (!child.leaving && node != launcher_node) (child.retired ? leaves : relays).push_back(node);
+    if (child.leaving || node == launcher_node) continue;
+    (child.retired ? leaves : state_.table.is_open(node) ? relays : closed).push_back(node);
   }
-  if (relays.empty() || relays.size() + leaves.size() <= count_max) return;
-  std::vector<NodeId>& losers = leaves.empty() ? relays : leaves;
+  if (relays.size() + closed.size() + leaves.size() <= count_max) return;
+  if (relays.empty()) std::swap(relays, closed);
+  if (relays.empty()) return;
+  std::vector<NodeId>& losers = !leaves.empty() ? leaves : !closed.empty() ? closed : relays;
   const NodeId surplus = losers.back();
   losers.pop_back();
-  redirect(surplus, relays[state_.random() % relays.size()]);
+  redirect(surplus, {relays[state_.random() % relays.size()]});
 }
 
-// The children go to this node's parent. A root makes its lowest child the next root, and attaches
-// to that child like the other children.
-std::optional<NodeId> Children::redirect_all() {
-  std::optional<NodeId> successor = state_.parent_node();
+// Children go past the nodes that are leaving too, which may be off by the time that they call. The
+// one that has their next parent below it goes to the root.
+Redirect Children::way_on_for(NodeId node, const Changes& subtree) const {
+  if (!state_.parent) return {};
+  if (node == launcher_node || !state_.parent->incarnation)
+    return {state_.parent->node, state_.parent->succeeds == state_.self.node};
+  const NodeId next = state_.root_broadcast.next_parent.value_or(state_.parent->node);
+  const bool is_above =
+      state_.table.vouches_for(node, next) || std::ranges::any_of(subtree.records, [&](auto& each) {
+        return each.report.node == next && each.in_touch;
+      });
+  if (next == state_.root() || (!is_above && next != state_.self.node)) return {next};
+  return {state_.root() != state_.self.node ? state_.root() : state_.parent->node};
+}
+
+void Children::redirect_all() {
+  for (const auto& [node, child] : children_) redirect(node, way_on_for(node));
+}
+
+// That is its lowest child, or the lowest open node if that child is leaving too. So the root
+// changes once in a storm.
+Redirect Children::appoint_successor() {
+  Redirect order;
   for (const auto& [node, child] : children_) {
-    if (!successor && !child.retired && !child.leaving) successor = node;
+    if (!order.to && !child.retired && !child.leaving) order.to = node;
   }
-  for (const auto& [node, child] : children_) {
-    redirect(node, node == successor ? std::nullopt : successor);
-  }
-  return successor;
+  const std::optional<NodeId> open = state_.table.lowest_open();
+  if (order.to && !state_.table.is_open(*order.to) && open && open != state_.self.node)
+    order = {open, true};
+  for (const auto& [node, child] : children_)
+    redirect(node, node == order.to ? Redirect{.to_next_root = order.to_next_root} : order);
+  return order;
 }
 
 void Children::drop(NodeId node) {

@@ -15,8 +15,9 @@ class Children {
   bool accept(NodeId from, const Heartbeat& heartbeat);  // if true, acknowledge() must follow
   void acknowledge(NodeId node);
   void on_broken_connection(NodeId node);
-  void redirect(NodeId node, std::optional<NodeId> to);
-  std::optional<NodeId> redirect_all();  // returns their new parent
+  void redirect(NodeId node, Redirect order);
+  void redirect_all();
+  Redirect appoint_successor();  // for a root that retires. Returns what its children get
   void drop(NodeId node);
   void drop_silent();
   void broadcast();
@@ -53,6 +54,7 @@ class Children {
 
   bool turns_away(NodeId from, const Heartbeat& heartbeat);
   void reply(NodeId node, Child& child);
+  Redirect way_on_for(NodeId node, const Changes& subtree = {}) const;
   void shed_surplus();
   bool is_replica(NodeId node) const;
 

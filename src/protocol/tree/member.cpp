@@ -65,6 +65,7 @@ void Member::receive(NodeId from, const Message& message, Instant now) {
 }
 
 void Member::handle(NodeId from, const Heartbeat& heartbeat) {
+  if (heartbeat.succeeds == state_.root()) succeed_root();
   if (!children_.accept(from, heartbeat)) return;
   if (!state_.parent) {
     root_.note_deaths(heartbeat.dead);
@@ -203,8 +204,13 @@ void Member::finish(Instant now) {
 void Member::retire(Instant now) {
   advance(now);
   state_.retired = retiring_ = true;
-  const std::optional<NodeId> successor = children_.redirect_all();
-  if (!state_.parent) successor ? attach(*successor) : detach();
+  if (state_.parent) {
+    children_.redirect_all();
+  } else if (const Redirect order = children_.appoint_successor(); order.to) {
+    attach(*order.to, order.to_next_root ? std::optional(state_.self.node) : std::nullopt);
+  } else {
+    detach();
+  }
   state_.sample();
   questions_.withdraw_confirmation();
   state_.news_for_parent = true;

@@ -4,7 +4,8 @@
 // A member attaches to any node whose root has a lower number than the member. A member without a
 // parent is a root. There is no election, because two roots do no harm: a root waits for its
 // timeouts before it acts, and trees merge when they meet. A retired agent and the launcher are
-// always leaves, and the launcher is a child of the root.
+// always leaves, and the launcher is a child of the root. A node that is being drained stays under
+// a root with any number.
 //
 // Member hands each event to the role that it concerns: Children, RootRole, LauncherRole, Questions
 // or ParentSearch. Its own part, in as_child.cpp, is the heartbeat to the parent.
@@ -117,8 +118,9 @@ class Member {
   void handle(NodeId from, const Answer& answer) { questions_.handle(from, answer); }
 
   // as_child.cpp
-  void attach(NodeId node);
-  void detach();
+  void attach(NodeId node, std::optional<NodeId> succeeds = {});
+  void detach(ParentSearch::Start start = ParentSearch::Start::at_once);
+  void succeed_root();
   void beat();
   void beat_if_needed();
   void handle(NodeId from, const Reply& reply);

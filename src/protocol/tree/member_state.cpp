@@ -29,13 +29,18 @@ bool MemberState::is_sound(const Changes& changes) const {
 }
 
 bool MemberState::accepts_path(const std::vector<NodeId>& path) const {
+  return may_keep_path(path) && (is_leaf() || path.front() < self.node);
+}
+
+// A node that is about to retire does not claim the place of a root with a higher number.
+bool MemberState::may_keep_path(const std::vector<NodeId>& path) const {
   // A path that names this member would be a cycle, unless the member is a leaf. Paths still name a
   // node that has just retired.
   const auto fits = [this](NodeId node) {
     return node < spec.node_count() && (node != self.node || is_leaf());
   };
   if (path.empty() || path.size() >= route_hops_max) return false;
-  return std::ranges::all_of(path, fits) && (is_leaf() || path.front() < self.node);
+  return std::ranges::all_of(path, fits) && (is_leaf() || is_closed() || path.front() < self.node);
 }
 
 Overview MemberState::overview(const RankTable& rank_table) const {

@@ -27,10 +27,12 @@ struct MemberState {
     bool troubled = false;   // a connection has broken since its last reply
     history::PeerVersions event_history;
     ledger::Neighbour ledger_copy;
+    std::optional<NodeId> succeeds;  // as in Heartbeat, until its first reply
   };
 
   bool is_launcher() const { return self.node == launcher_node; }
   bool is_leaf() const { return retired || is_launcher(); }
+  bool is_closed() const { return own.report.cordon != Cordon::open; }
   bool is_root() const { return !parent && !is_leaf(); }
   NodeId root() const { return root_broadcast.path.front(); }
   std::optional<NodeId> parent_node() const {
@@ -41,6 +43,7 @@ struct MemberState {
   bool owes_events() const { return parent && event_history.is_ahead_of(parent->event_history); }
   bool is_sound(const Changes& changes) const;
   bool accepts_path(const std::vector<NodeId>& path) const;
+  bool may_keep_path(const std::vector<NodeId>& path) const;
   Overview overview(const RankTable& rank_table) const;
   void check_invariants() const;
 

@@ -110,6 +110,9 @@ struct RootBroadcast {
   bool dismissed = false;      // the job is over, and everyone may go
   health::JobExtremes extremes;
   std::vector<Identity> replaced;  // the agents that were replaced last
+  // For the children of a node that retires: the last open node on the path, or else the job's
+  // lowest open node. Each relay keeps it up to date.
+  std::optional<NodeId> next_parent;
 };
 
 // From child to parent. The first one attaches the child.
@@ -126,6 +129,7 @@ struct Heartbeat {
   std::vector<Identity> dead;
   history::Gossip gossip;
   ledger::News ledger_news;
+  std::optional<NodeId> succeeds;  // a root that has retired, and whose place the receiver takes
 };
 
 // Answers each heartbeat. It is also sent without a heartbeat when there is news.
@@ -142,6 +146,9 @@ struct Reply {
 
 struct Redirect {
   std::optional<NodeId> to;
+  // `to` is to succeed the sender as the root, and may not know that yet. Without `to`, the
+  // receiver is.
+  bool to_next_root = false;
 };
 
 // The child has another parent now, or has been dismissed.

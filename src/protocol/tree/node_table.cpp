@@ -143,6 +143,23 @@ bool NodeTable::in_touch(NodeId node) const {
   return row != nullptr && row->record.in_touch;
 }
 
+bool NodeTable::is_open(NodeId node) const {
+  const Row* row = latest_incarnation(node);
+  return row != nullptr && row->record.in_touch && row->record.report.cordon == Cordon::open;
+}
+
+std::optional<NodeId> NodeTable::lowest_open() const {
+  for (const auto& [identity, row] : rows_) {
+    if (row.record.in_touch && row.record.report.cordon == Cordon::open) return identity.node;
+  }
+  return std::nullopt;
+}
+
+bool NodeTable::vouches_for(NodeId voucher, NodeId node) const {
+  const Row* row = latest_incarnation(node);
+  return row != nullptr && std::ranges::count(row->vouchers, voucher) > 0;
+}
+
 std::vector<NodeView> NodeTable::views(NodeId node_count) const {
   std::vector<NodeView> views;
   views.reserve(node_count);

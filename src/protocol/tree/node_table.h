@@ -63,6 +63,9 @@ class NodeTable {
   const Row* find(Identity identity) const;
   const Row* latest_incarnation(NodeId node) const;
   bool in_touch(NodeId node) const;
+  bool is_open(NodeId node) const;  // and in touch
+  std::optional<NodeId> lowest_open() const;
+  bool vouches_for(NodeId voucher, NodeId node) const;
   std::vector<NodeView> views(NodeId node_count) const;  // incarnation 0 if it has never reported
 
   // Whether any node in touch certainly runs a rank. A rank that is arriving or in a vote does not

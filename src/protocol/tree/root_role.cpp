@@ -99,6 +99,7 @@ void RootRole::publish() {
   RootBroadcast root_broadcast = state_.root_broadcast;
   root_broadcast.attended = children_.has_launcher();
   root_broadcast.extremes = children_.extremes_in_subtree();
+  root_broadcast.next_parent = state_.table.lowest_open();
   root_broadcast.replaced = state_.table.replaced().latest();
   root_broadcast.ranks_accounted = job_monitor_->rank_table().accounted();
   if (job_monitor_->rank_table().complete())

@@ -19,6 +19,12 @@ NodeId stride_for(NodeId node_count) {
 
 }  // namespace
 
+void ParentSearch::restart(Start start) {
+  search_ = {.since = state_.now, .leads = state_.root_broadcast.path, .start = start};
+  const std::optional<NodeId> open = state_.root_broadcast.next_parent;
+  if (open && std::ranges::count(search_.leads, *open) == 0) search_.leads.push_back(*open);
+}
+
 void ParentSearch::run_round() {
   const Duration pause = is_starved() ? state_.timing.heartbeat : state_.timing.hurry;
   const bool is_quiet = state_.now - search_.last_round < pause / 2 && search_.rounds > 0;
@@ -45,7 +51,7 @@ bool ParentSearch::wants_to_search() const {
     return state_.is_launcher() && launcher_.since_complete() > state_.timing.silence;
   if (state_.is_leaf()) return true;
   if (root_.job_monitor().term() < state_.timing.silence)
-    return state_.facts.launched || state_.self.node != 0;
+    return search_.start == Start::at_once && (state_.facts.launched || state_.self.node != 0);
   if (state_.facts.ending)
     return state_.root_broadcast.attended
                ? root_.job_monitor().awaits_output_of_silent_node(*state_.facts.ending)

@@ -14,7 +14,8 @@ class ParentSearch {
   ParentSearch(MemberState& state, RootRole& root, const LauncherRole& launcher)
       : state_(state), root_(root), launcher_(launcher) {}
 
-  void restart() { search_ = {.since = state_.now, .leads = state_.root_broadcast.path}; }
+  enum class Start : std::uint8_t { at_once, after_silence };
+  void restart(Start start);
   void run_round();
   void on_tick(bool is_late) { is_behind_ = is_late; }
   void on_heartbeat() { swept_.clear(); }
@@ -28,7 +29,8 @@ class ParentSearch {
     Instant last_round;         // rounds are at least timing.hurry / 2 apart
     std::uint32_t rounds = 0;   // those that have searched; only grows
     NodeId cursor = 0;          // the position of the sweep; below the number of nodes
-    std::vector<NodeId> leads;  // the former path to the root
+    std::vector<NodeId> leads;  // the former path to the root, and its next_parent
+    Start start = Start::at_once;
   };
 
   bool is_starved() const { return is_behind_ || state_.patience.factor() > 1; }

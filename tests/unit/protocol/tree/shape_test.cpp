@@ -119,6 +119,53 @@ TEST(TreeShape, StaysBoundedWhileHundredsOfNodesAreDrainedInTurn) {
   expect_whole_and_bounded(world, 200);
 }
 
+// All are closed, retire within a moment once their ranks have left, and are switched off at once.
+void expect_calm_storm(NodeId count, const std::set<NodeId>& leaving, std::uint64_t seed) {
+  World world({.nodes = count, .ranks_per_host = 1, .node_timeout = 60s, .seed = seed});
+  NodeId root = 0;
+  while (leaving.contains(root)) ++root;
+  for (const NodeId node : leaving) {
+    world[node].report.cordon = Cordon::draining;
+    world[node].goes_off_when_retired = true;
+    world.apply(node, &Member::report_now);
+  }
+  world.run_for(4 * world.timing.heartbeat);
+  std::multimap<std::uint64_t, NodeId> turns;
+  for (const NodeId node : leaving) {
+    world.move_ranks(node, count - 1);
+    turns.emplace(world.draw(count), node);
+  }
+  world.apply(count - 1, &Member::report_now);
+  world.searchers.clear();
+  for (const auto& [turn, node] : turns) {
+    world.apply(node, &Member::retire);
+    world.run_for(200us);
+  }
+  EXPECT_TRUE(world.run_until(
+      [&] {
+        return std::ranges::all_of(leaving, [&](NodeId node) { return world[node].retired; });
+      },
+      world.timing.silence));
+  world.run_for(world.timing.silence * 3);
+  EXPECT_LE(world.searchers.size(), leaving.size() / 20) << seed;
+  expect_whole_and_bounded(world, root);
+}
+
+TEST(TreeShape, FewNodesLoseTheirParentWhenTheLowestThirdLeavesAtOnce) {
+  const auto lowest = std::views::iota(NodeId{0}, NodeId{170});
+  for (std::uint64_t seed = 1; seed <= 5; ++seed)
+    expect_calm_storm(512, {lowest.begin(), lowest.end()}, seed);
+}
+
+TEST(TreeShape, FewNodesLoseTheirParentWhenAnyThirdLeavesAtOnce) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    std::mt19937_64 random(seed);
+    std::set<NodeId> leaving = {0};
+    while (leaving.size() < 170) leaving.insert(random() % 511);
+    expect_calm_storm(512, leaving, seed);
+  }
+}
+
 TEST(TreeShape, ClosesUpWhenTheLowestHalfOfAThousandNodesLosePowerAtOnce) {
   std::vector<NodeId> hosts;
   for (NodeId node = 500; node < 1000; ++node) hosts.push_back(node);

@@ -62,7 +62,11 @@ void World::apply(NodeId node, const std::function<void(Member&, Instant)>& even
 void World::carry_out(NodeId node, const Action& action) {
   Participant& self = participants_[node];
   std::visit(Overloaded{
-                 [&](const Send& send) { transmit(node, send); },
+                 [&](const Send& send) {
+                   if (std::holds_alternative<Probe>(send.message) && node != launcher_node)
+                     searchers.insert(node);
+                   transmit(node, send);
+                 },
                  [&](const Signalled& signal) { self.signals.push_back(signal.number); },
                  [&](const StepSignalled& news) { self.step_log = news.log; },
                  [&](const Absent& absent) { self.absentees.insert(absent.node); },
@@ -70,7 +74,10 @@ void World::carry_out(NodeId node, const Action& action) {
                    self.answer = answered.content;
                    self.answers += answered.content ? 1 : 0;
                  },
-                 [&](const Retired&) { self.retired = true; },
+                 [&](const Retired&) {
+                   self.retired = true;
+                   if (self.goes_off_when_retired) at(now_, [this, node] { power_off(node); });
+                 },
                  [&](const Rerouted&) {
                    trace(node, fmt::format("hangs from {}", self.member->parent().value_or(node)));
                  },

@@ -34,6 +34,7 @@ struct Participant {
   std::set<NodeId> addressees;
   bool retired = false;
   bool superseded = false;
+  bool goes_off_when_retired = false;
   std::uint64_t answers = 0;
   std::uint64_t messages_received = 0;
   std::uint64_t bytes_received = 0;
@@ -85,7 +86,8 @@ class World {
   JobSpec spec;
   Timing timing;
   std::uint32_t loss_percent = 0;
-  bool agents_stand = false;  // an agent outlasts its job, and can tell of its end
+  std::set<NodeId> searchers;  // the nodes that have sent a probe
+  bool agents_stand = false;   // an agent outlasts its job, and can tell of its end
   Duration latency_max = 2ms;
 
  private:
