@@ -67,8 +67,9 @@ def measure(settings: argparse.Namespace, ferries: list[Ferry]) -> None:
         print(f"{len(seconds)} drains in {time.monotonic() - began:.0f} s: median {statistics.median(seconds):.1f} s, "
               f"99% within {seconds[len(seconds) * 99 // 100]:.1f} s, worst {seconds[-1]:.1f} s", flush=True)
     await_full_pool()
-    print(f"all {settings.nodes} nodes of one job replaced in {tenants[0].drain(settings.nodes):.1f} s", flush=True)
-    await_full_pool()
+    for _ in range(settings.turnovers):
+        print(f"all {settings.nodes} nodes of one job replaced in {tenants[0].drain(settings.nodes):.1f} s", flush=True)
+        await_full_pool()
     with ThreadPoolExecutor(LAUNCHES_AT_ONCE) as threads:
         list(threads.map(Tenant.finish, tenants))
     print(f"all {len(tenants)} jobs ended right, and the pool has its {settings.free} nodes")
@@ -81,6 +82,7 @@ def main() -> None:
     parser.add_argument("--free", type=int, default=20, help="nodes in the pool")
     parser.add_argument("--drains", type=int, default=1000)
     parser.add_argument("--at-once", type=int, default=40, help="commands")
+    parser.add_argument("--turnovers", type=int, default=1, help="times that one command then replaces a whole job")
     parser.add_argument("--logs", type=Path, help="keep each job's logs in this directory")
     settings = parser.parse_args()
     with contextlib.ExitStack() as stack:

@@ -2,7 +2,6 @@
 // launcher.
 #include "cli/attach.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,12 +10,11 @@
 #include "agent/home/returns_directory.h"
 #include "agent/output/saved_output.h"
 #include "base/refusal.h"
-#include "base/spawn.h"
 #include "cli/foreground.h"
-#include "cli/launch/launchers.h"
 #include "cli/launch/own_host.h"
 #include "cli/status/inquiry.h"
 #include "cli/subcommands.h"
+#include "cli/watch/standby_watch.h"
 
 namespace ferry::cli {
 namespace {
@@ -37,18 +35,6 @@ bool may_be_shut_down(const Contact& contact) {
     return is_replaced || !overview->nodes[node].in_touch ||
            report.cordon == protocol::Cordon::drained;
   });
-}
-
-// The watch that `ferry run` started is gone if its host has rebooted.
-std::optional<pid_t> start_watch(const protocol::JobSpec& spec) {
-  if (!spec.rejoin_config.automatic && !spec.rejoin_config.borrows) return std::nullopt;
-  std::vector<std::string> arguments = watch_arguments(spec.id);
-  arguments.emplace_back("--stand-by");
-  const Result<pid_t> pid = open_file("/dev/null", O_RDWR).and_then([&](const Fd& nothing) {
-    return spawn({arguments, std::vector(3, nothing.get())});
-  });
-  if (!pid) say("cannot start `ferry watch`: {}", pid.error().message);
-  return pid ? std::optional(*pid) : std::nullopt;
 }
 
 // `then` is left with what this process has to do once it is no launcher any more.
@@ -73,10 +59,11 @@ Result<int> follow(const Contact& contact, const AttachOptions& options, net::Ta
         {128 + SIGTERM,
          "this node may lose power, so SIGTERM ends only this launcher; the job goes on"});
   });
-  const std::optional<pid_t> watch = facts.ending ? std::nullopt : start_watch(spec);
+  std::optional<StandbyWatch> watch;
+  if (!facts.ending) watch.emplace(loop, spec);
   const int exit_status = foreground.follow();
   if (watch && foreground.detach_outcome() == Console::DetachOutcome::job_over)
-    kill(*watch, SIGTERM);
+    watch->on_job_over();
   if (foreground.has_stepped_down())
     then = std::bind_front(hold_allocation, spec, contact.credentials);
   return exit_status;

@@ -104,10 +104,10 @@ Result<int> bring_in_borrowed(const ReplaceArguments& options) {
   Contact contact = FERRY_TRY(find_job(options.job));
   JobSpec spec;
   FERRY_TRY(despite_silence(contact, [&]() -> Result<> {
-    FERRY_TRY(inquire_and_update(contact));
-    spec = FERRY_TRY(fetch_spec(contact));
+    spec = FERRY_TRY(fetch_spec_of_root(contact));
     return {};
   }));
+  protocol::ledger::take_later_machines(spec.nodes, contact.nodes);
   std::vector<std::string_view> words = split(options.borrowed, ",");
   words.resize(3);
   const NodeId like = parse_number<NodeId>(words[0]).value_or(spec.node_count());

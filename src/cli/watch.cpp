@@ -55,13 +55,18 @@ bool is_listed_by_scheduler(const protocol::JobSpec& spec) {
   return steps && (steps->is_in_doubt || steps->has(spec.agents.step_name));
 }
 
-void follow_replacements(std::uint64_t count, Contact& contact, protocol::JobSpec& spec) {
-  if (count <= spec.count_replacements()) return;
-  if (const Result<protocol::JobSpec> current = fetch_spec(contact))
-    protocol::ledger::take_later_machines(current->nodes, spec.nodes);
+void use_machines(const std::vector<protocol::NodeSpec>& machines, Contact& contact,
+                  protocol::JobSpec& spec) {
+  protocol::ledger::take_later_machines(machines, spec.nodes);
   protocol::ledger::take_later_machines(spec.nodes, contact.nodes);
   agent::update_contact(contact);
   agent::home::update_launch_note(spec.id, spec.nodes);
+}
+
+void follow_replacements(std::uint64_t count, Contact& contact, protocol::JobSpec& spec) {
+  if (count <= spec.count_replacements()) return;
+  if (const Result<protocol::JobSpec> current = fetch_spec(contact))
+    use_machines(current->nodes, contact, spec);
 }
 
 // The launcher that has started this watch reads its messages from a pipe.
@@ -110,7 +115,7 @@ Result<int> watch(const WatchArguments& options) {
   std::optional<Borrowing> borrowing;
   if (spec->rejoin_config.borrows) {
     borrowing.emplace(loop, *spec, *contact, make_lender(loop, *spec, scheduler_watch),
-                      [&] { follow_replacements(UINT64_MAX, *contact, *spec); });
+                      [&](const auto& machines) { use_machines(machines, *contact, *spec); });
   }
   const auto on_view = [&](std::span<const protocol::NodeView> nodes) {
     returns.update(nodes);

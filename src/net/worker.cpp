@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <mutex>
 #include <utility>
 
@@ -60,6 +61,14 @@ Worker::~Worker() {
   const std::lock_guard lock(state_->mutex);
   state_->loop = nullptr;
   state_->changed.notify_one();
+}
+
+void Worker::wait() {
+  if (!has_thread_) return;
+  const auto has_run = std::make_shared<std::promise<void>>();
+  const std::future<void> turn = has_run->get_future();
+  enqueue([has_run] { has_run->set_value(); }, [] {});
+  turn.wait();
 }
 
 void Worker::enqueue(Task work, Task done) {

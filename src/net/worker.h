@@ -33,6 +33,9 @@ class Worker {
     enqueue(std::move(work), [] {});
   }
 
+  // Blocks until all work so far has run. Its `done` follows only if the loop runs again.
+  void wait();
+
   bool has_thread() const { return has_thread_; }
 
  private:

@@ -140,6 +140,7 @@ struct Serving {
   bool has_ended = false;              // it serves the job, whose ranks are being ended or are gone
   bool misses_ranks = false;           // it serves the job, and cannot tell whether that goes on
   bool has_running_rank = false;
+  Address root;  // of the agent's tree, if it serves the job
 };
 
 using LaunchRequest = std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay,

@@ -109,16 +109,30 @@ def test_one_command_replaces_more_nodes_than_the_pool_has(ferry):
     expect_all_chatter(finish_chatter(ferry, job).stdout, 8)
 
 
+def watches_of(launcher):
+    children = Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children")
+    return wait_until(lambda: [int(pid) for pid in children.read_text().split()
+                               if b"\0watch\0" in Path(f"/proc/{pid}/cmdline").read_bytes()], "the watch")
+
+
 def test_a_watch_that_dies_runs_again(ferry):
     offer(ferry, "ada")
     job = ferry.start("-n", 2, "--local", 2, *COMMANDS, CHATTER).wait_running()
-    children = Path(f"/proc/{job.pid}/task/{job.pid}/children")
-    watches = wait_until(lambda: [int(pid) for pid in children.read_text().split()
-                                  if b"\0watch\0" in Path(f"/proc/{pid}/cmdline").read_bytes()], "the watch")
-    send_signal(watches, signal.SIGKILL)
+    send_signal(watches_of(job), signal.SIGKILL)
     job.ferry("drain", "local1").ok()
     assert placement(job) == ["local0", "ada"] and "has died, and runs again" in job.stderr
     expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
+
+
+def test_the_watch_of_an_attached_launcher_runs_again_too(ferry):
+    offer(ferry, "ada")
+    first = ferry.start("-n", 2, "--local", 2, *COMMANDS, CHATTER).wait_running()
+    send_signal([first.pid, *watches_of(first)], signal.SIGKILL)
+    job = ferry.start(subcommand="attach")
+    send_signal(watches_of(job), signal.SIGKILL)
+    job.wait_for(lambda: "has died, and runs again" in job.stderr, "the launcher to notice")
+    job.ferry("drain", "local1", timeout=120).ok()
+    assert placement(job) == ["local0", "ada"]
 
 
 def test_the_commands_are_refused_where_they_cannot_work(ferry):

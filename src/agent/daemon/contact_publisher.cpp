@@ -9,12 +9,16 @@
 #include "agent/launcher_addresses.h"
 #include "base/log.h"
 #include "base/timeouts/job.h"
+#include "base/timeouts/rejoin.h"
 #include "net/key_delivery.h"
 
 namespace ferry::agent {
 
 ContactPublisher::ContactPublisher(net::Loop& loop, Contact contact)
-    : state_(std::make_shared<WorkerState>(std::move(contact))), deadline_(loop), worker_(loop) {
+    : state_(std::make_shared<WorkerState>(std::move(contact))),
+      update_(loop),
+      deadline_(loop),
+      worker_(loop) {
   write(false);
 }
 
@@ -40,6 +44,13 @@ void ContactPublisher::deliver_key(const std::string& public_key,
 
 void ContactPublisher::update(std::vector<protocol::NodeSpec> nodes) {
   new_nodes_ = std::move(nodes);
+  update_in_turn();
+}
+
+void ContactPublisher::update_in_turn() {
+  if (new_nodes_.empty() || writing_) return;
+  if (Clock::now() < next_update_) return update_.at(next_update_, [this] { update_in_turn(); });
+  next_update_ = Clock::now() + timeouts::contact_update_interval;
   restore();
 }
 
@@ -61,7 +72,7 @@ void ContactPublisher::write(bool is_restoring) {
       [this](const Result<>& written) {
         writing_ = false;
         if (!written) log_debug("commands will not find the job here: {}", written.error().message);
-        if (!new_nodes_.empty()) restore();
+        update_in_turn();
       });
 }
 

@@ -33,6 +33,7 @@ class ContactPublisher {
   };
 
   void write(bool is_restoring);
+  void update_in_turn();
 
   std::shared_ptr<WorkerState> state_;
   std::vector<protocol::NodeSpec> new_nodes_;  // for the next write; empty if none has changed
@@ -40,6 +41,8 @@ class ContactPublisher {
   bool removing_ = false;                      // remove() was called; no write follows
   net::Task on_removed_;                       // empty before remove(), and once it has been called
   std::size_t deliveries_ = 0;                 // that the worker has
+  Instant next_update_;
+  net::Timer update_;
   net::Timer deadline_;
   net::Worker worker_;
 };

@@ -50,7 +50,8 @@ protocol::LaunchReply Job::Parts::answer(const protocol::LaunchRequest& request,
                              .replacements = spec.count_replacements(),
                              .has_ended = ending && !tree.has_given_up(),
                              .misses_ranks = misses_ranks(),
-                             .has_running_rank = !ending && ranks.any_alive()};
+                             .has_running_rank = !ending && ranks.any_alive(),
+                             .root = spec.nodes.at(tree.root()).address};
   if (std::holds_alternative<protocol::AskBoot>(request))
     return protocol::Boot{boot_number(), context.incarnation,
                           drain_on_sigterm || is_shutdown_scheduled(),

@@ -48,6 +48,7 @@ class Tree {
   bool sees_every_rank() const { return membership_->sees_every_rank(); }
   bool has_met_the_job() const { return membership_->has_been_in_tree(); }
   bool is_in_touch(NodeId node) const { return membership_->table().in_touch(node); }
+  NodeId root() const { return membership_->root(); }
   bool is_root() const { return !membership_->parent(); }
   protocol::tree::Overview guess_overview() const { return membership_->guess_overview(); }
   void excuse_silence() { membership_.apply(std::mem_fn(&Member::excuse_silence)); }

@@ -20,6 +20,10 @@ constexpr Duration new_agent_in_tree = 10s;
 constexpr Duration rejoin_retry_min = 5s;
 constexpr Duration rejoin_retry_max = 60s;
 
+// The least time between two writes of an agent's contact file. Each has all nodes, and in a storm
+// every agent hears of hundreds of new machines.
+constexpr Duration contact_update_interval = 2s;
+
 // ---- `ferry watch`.
 
 // The interval between questions to the job's root, and to Slurm about the nodes' states.
@@ -31,6 +35,8 @@ constexpr Duration watch_claim = 20s;
 // How long a later watch of a job that borrows must have had the claim before it acts. It spans two
 // calls of an earlier one.
 constexpr Duration watch_probation = 9s;
+// How long after its watch has left the job to another an attached launcher tries again.
+constexpr Duration standby_watch_retry = 60s;
 // How long to go on when no node answers. It may be this host that is cut off.
 constexpr Duration watch_unreachable = 1h;
 // How long before its time limit a second allocation is drained.
@@ -61,6 +67,8 @@ constexpr Duration examine_machines = 5min;
 // What a drain with a deadline keeps in hand, beyond twice its copy, when it stops waiting for a
 // machine and crowds the others. It has yet to measure the link and to prepare its moves.
 constexpr Duration crowding_margin = 8s;
+// How long after its command has failed a request may still appear in the queue of a busy Slurm.
+constexpr Duration late_request = 2min;
 // How long a borrowed machine may stay without ranks beside the node that it was to relieve.
 constexpr Duration needless_machine = 10s;
 

@@ -202,7 +202,11 @@ bool clear_old_files(const std::string& first, const scheduler::Member& member,
   OldFiles record = read_old_files(first);
   OldFilesOrder order{record.stays[member.node], job ? record.left[{member.node, member.role}] : "",
                       job.value_or(0)};
-  if (order.stays.empty() && order.left.empty()) return true;
+  // The machine may have a list from a loan for its old role, which has ended before the join.
+  const bool may_have_list = job && std::ranges::any_of(record.left, [&](const auto& entry) {
+                               return entry.first.first == member.node && !entry.second.empty();
+                             });
+  if (order.stays.empty() && !may_have_list) return true;
   const auto id_of = [&](const std::string& stay) {
     return std::hash<std::string>()(first + stay);
   };

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "agent/home/launch_note.h"
+#include "base/log.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/own_host.h"
@@ -60,32 +61,54 @@ Result<> check_is_no_other_node(const protocol::JobSpec& spec, NodeId node,
   return {};
 }
 
-Result<> ask_root(const Contact& contact, const protocol::ledger::Replacement& replacement) {
-  const protocol::tree::Overview overview = FERRY_TRY(inquire(contact));
+Result<> read_verdict(const Contact& contact, NodeId node, const protocol::LaunchReply& reply) {
+  const auto* declined = std::get_if<protocol::Declined>(&reply);
+  if (declined == nullptr) return {};
+  const std::string& name = contact.nodes[node].name;
+  if (name.empty()) return fail("{}", declined->reason);
+  return fail("cannot replace {}: {}", name, declined->reason);
+}
+
+// `overview` is from a roll call, so the root knows where all ranks are.
+Result<> ask_root(const Contact& contact, const protocol::tree::Overview& overview,
+                  const protocol::ledger::Replacement& replacement) {
   const protocol::LaunchRequest request = protocol::Replace{replacement};
   const Bytes answer =
       FERRY_TRY(ask_in_touch(contact, overview, net::Topic::launch, encode(request)));
-  const protocol::LaunchReply reply = FERRY_TRY(decode<protocol::LaunchReply>(answer));
-  const auto* declined = std::get_if<protocol::Declined>(&reply);
-  if (declined == nullptr) return {};
-  return fail("cannot replace {}: {}", contact.nodes[replacement.node].name, declined->reason);
+  return read_verdict(contact, replacement.node, FERRY_TRY(decode<protocol::LaunchReply>(answer)));
 }
 
-// An order whose answer was lost may have been carried out. Its time tells it from another's.
-Result<> order_change(const Contact& contact, const protocol::ledger::Replacement& replacement) {
-  Result<> changed = ask_root(contact, replacement);
+Result<> replace_machine(const Contact& contact, const protocol::ledger::Replacement& replacement) {
+  return ask_root(contact, FERRY_TRY(inquire(contact)), replacement);
+}
+
+// Takes two calls in a job of any size.
+Result<protocol::LaunchReply> call_root(const Contact& contact,
+                                        const protocol::LaunchRequest& request) {
+  net::Loop loop;
+  const Reached reached = FERRY_TRY(
+      await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); }));
+  const auto* serving = std::get_if<protocol::Serving>(&reached.reply);
+  if (serving == nullptr) return fail("job {} names no root", contact.name);
+  return ask_agent(serving->root, contact.credentials, request);
+}
+
+// No rank can be in a vacant place, so this needs no roll call. An order whose answer was lost may
+// have been carried out.
+Result<> fill_place(const Contact& contact, const protocol::ledger::Replacement& replacement) {
+  Result<> changed =
+      call_root(contact, protocol::Replace{replacement}).and_then([&](const auto& reply) {
+        return read_verdict(contact, replacement.node, reply);
+      });
   if (changed) return {};
-  const Result<protocol::JobSpec> spec = fetch_spec(contact);
+  const Result<protocol::JobSpec> spec = fetch_spec_of_root(contact);
   if (!spec) return changed;
-  const auto& now = spec->nodes.at(replacement.node).former;
-  const auto& ordered = replacement.machine.former;
-  return now.size() >= ordered.size() && now[ordered.size() - 1].until == ordered.back().until
-             ? Result<>()
-             : changed;
+  return protocol::borrow::shows(spec->nodes.at(replacement.node), replacement.machine) ? Result<>()
+                                                                                        : changed;
 }
 
 Result<> enter_borrowed(const Contact& contact, const protocol::ledger::Replacement& replacement) {
-  return despite_silence(contact, [&] { return order_change(contact, replacement); });
+  return despite_silence(contact, [&] { return fill_place(contact, replacement); });
 }
 
 }  // namespace
@@ -125,8 +148,24 @@ Result<protocol::JobSpec> plan_replacement(const Contact& contact, protocol::Job
   return spec;
 }
 
-Result<> vacate_place(const Contact& contact, NodeId node, NodeSpec machine) {
-  return order_change(contact, {node, protocol::borrow::vacated(std::move(machine), unix_time())});
+Result<protocol::JobSpec> fetch_spec_of_root(const Contact& contact) {
+  protocol::LaunchReply reply = FERRY_TRY(call_root(contact, protocol::AskSpec{}));
+  auto* spec = std::get_if<protocol::JobSpec>(&reply);
+  if (spec == nullptr) return fail("the root of job {} has left it", contact.name);
+  return std::move(*spec);
+}
+
+std::vector<protocol::ledger::Replacement> vacate_places(
+    const Contact& contact, std::vector<protocol::ledger::Replacement> places) {
+  if (places.empty()) return {};
+  const Result<protocol::tree::Overview> overview = inquire(contact);
+  std::erase_if(places, [&](const protocol::ledger::Replacement& place) {
+    const Result<> vacated =
+        overview.and_then([&](const auto& called) { return ask_root(contact, called, place); });
+    if (!vacated) log_info("borrow: {}", vacated.error().message);
+    return !vacated;
+  });
+  return places;
 }
 
 std::optional<NodeId> find_earlier_success(const Contact& contact, const std::string& old,
@@ -141,7 +180,7 @@ Result<> enter_machine(Contact& contact, NodeId node, NodeSpec machine,
                        const protocol::Address& address) {
   machine.address = address;
   machine.former.back().until = unix_time();
-  const auto enter = contact.nodes[node].is_vacant() ? enter_borrowed : ask_root;
+  const auto enter = contact.nodes[node].is_vacant() ? enter_borrowed : replace_machine;
   if (Result<> entered = enter(contact, {node, machine}); !entered) {
     std::ignore = ask_agent(address, contact.credentials, protocol::Dismiss{});
     return entered;

@@ -18,8 +18,13 @@ Result<protocol::JobSpec> plan_replacement(const Contact& contact, protocol::Job
                                            NodeId node, const Host& host,
                                            const std::optional<Borrowed>& borrowed = {});
 
-// Takes a node that is drained or is a lost spare out of the job. Its place keeps its role.
-Result<> vacate_place(const Contact& contact, NodeId node, protocol::NodeSpec machine);
+// Other agents' may lack the latest machines.
+Result<protocol::JobSpec> fetch_spec_of_root(const Contact& contact);
+
+// Takes nodes that are drained or are lost spares out of the job, with one roll call. Returns those
+// that the root has accepted.
+std::vector<protocol::ledger::Replacement> vacate_places(
+    const Contact& contact, std::vector<protocol::ledger::Replacement> places);
 
 // Once the machine's agent answers at `address`: has the root enter the machine and offer it the
 // job. An agent that the job turns down is dismissed. Until this call, nothing has changed.

@@ -38,7 +38,7 @@ class CommandLender : public Lender {
 
   bool may_release(NodeId) const override { return !spec_.rejoin_config.release_command.empty(); }
 
-  void release(const Loan& loan, bool, const std::string&) override {
+  void release(const Loan& loan, bool, const std::string&, std::shared_ptr<const void>) override {
     if (spec_.rejoin_config.release_command.empty()) return;
     ++releases_;
     programs_.run(shell(loan.machine, {spec_.rejoin_config.release_command}),

@@ -56,10 +56,7 @@ void SchedulerWatch::poll_later() {
 
 // Sites limit a user's calls, so the nodes' states are not read as often as the members' ends.
 void SchedulerWatch::poll() {
-  if (has_members() && Clock::now() < next_states_) {
-    if (!has_job_ended_) react({});
-    return poll_later();
-  }
+  if (has_members() && Clock::now() < next_states_) return poll_members({});
   next_states_ = Clock::now() + timeouts::watch_poll_interval;
   Nodes all(nodes_.size());
   std::iota(all.begin(), all.end(), 0);
@@ -67,14 +64,26 @@ void SchedulerWatch::poll() {
   programs_.ask(scheduler::states_of(names_of(all)), [this](const auto& states) {
     if (has_job_ended_) return;
     failed_polls_ = states ? 0 : failed_polls_ + 1;
-    if (states || has_members()) react(states.value_or(scheduler::ByNode<scheduler::NodeState>()));
     if (failed_polls_ == failed_polls_told) {
       say("cannot learn the nodes' states from Slurm, and so does not empty a node that Slurm "
           "wants back: {}; with PrivateData=nodes, have the site run `ferry drain --here` there",
           states.error().message);
     }
+    if (has_members())
+      return poll_members(states.value_or(scheduler::ByNode<scheduler::NodeState>()));
+    if (states) react(*states);
     poll_later();
   });
+}
+
+void SchedulerWatch::poll_members(scheduler::ByNode<scheduler::NodeState> states) {
+  if (has_job_ended_) return;
+  programs_.ask(scheduler::roster_of(spec_.agents.allocation),
+                [this, states = std::move(states)](const Result<scheduler::Roster>& roster) {
+                  if (has_job_ended_) return;
+                  react(with_ends_of_members(states, roster));
+                  poll_later();
+                });
 }
 
 // A reboot needs the node out of the allocation, and the job needs it back afterwards.
@@ -132,9 +141,8 @@ SchedulerWatch::Nodes SchedulerWatch::find_reboot_turns() const {
 }
 
 // A node whose own allocation is preempted, or is near its time limit, is wanted back too.
-void SchedulerWatch::note_ends_of_members(scheduler::ByNode<scheduler::NodeState>& states) {
-  if (!has_members()) return;
-  const Result<scheduler::Roster> roster = scheduler::read_roster(spec_.agents.allocation);
+scheduler::ByNode<scheduler::NodeState> SchedulerWatch::with_ends_of_members(
+    scheduler::ByNode<scheduler::NodeState> states, const Result<scheduler::Roster>& roster) {
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     if (spec_.nodes[id].is_vacant()) continue;
     Instant& ends_at = nodes_[id].ends_at;
@@ -151,6 +159,7 @@ void SchedulerWatch::note_ends_of_members(scheduler::ByNode<scheduler::NodeState
       nodes_[id].splits = states.at(name).in_service && is_to_split(id, *roster);
     if (ends_at != never || nodes_[id].splits) states[name] = {.is_draining = true};
   }
+  return states;
 }
 
 // Once the node has left the first allocation, it stays so until its place is vacated.
@@ -162,8 +171,7 @@ bool SchedulerWatch::is_to_split(NodeId id, const scheduler::Roster& roster) con
          roster.holder_of(node.name) != nullptr;
 }
 
-void SchedulerWatch::react(scheduler::ByNode<scheduler::NodeState> states) {
-  note_ends_of_members(states);
+void SchedulerWatch::react(const scheduler::ByNode<scheduler::NodeState>& states) {
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     if (spec_.nodes[id].is_vacant()) nodes_[id] = {};
     if (const auto state = states.find(spec_.nodes[id].name); state != states.end())

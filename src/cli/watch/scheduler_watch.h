@@ -55,8 +55,10 @@ class SchedulerWatch {
   bool has_members() const;
   void poll_later();
   void poll();
-  void react(scheduler::ByNode<scheduler::NodeState> states);
-  void note_ends_of_members(scheduler::ByNode<scheduler::NodeState>& states);
+  void poll_members(scheduler::ByNode<scheduler::NodeState> states);
+  void react(const scheduler::ByNode<scheduler::NodeState>& states);
+  scheduler::ByNode<scheduler::NodeState> with_ends_of_members(
+      scheduler::ByNode<scheduler::NodeState> states, const Result<scheduler::Roster>& roster);
   bool is_to_split(NodeId id, const scheduler::Roster& roster) const;
   void note_state(NodeId id, const scheduler::NodeState& state);
   void note_ranks(NodeId id, const protocol::NodeSummary& report);

@@ -45,6 +45,11 @@ NodeSpec vacated(NodeSpec place, Duration now) {
   return place;
 }
 
+bool shows(const NodeSpec& place, const NodeSpec& ordered) {
+  return place.former.size() >= ordered.former.size() &&
+         place.former[ordered.former.size() - 1].until == ordered.former.back().until;
+}
+
 std::vector<NodeSpec> as_homes(const JobSpec& spec) {
   std::vector<NodeSpec> nodes = spec.nodes;
   if (!spec.rejoin_config.borrows) return nodes;

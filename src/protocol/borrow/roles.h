@@ -20,6 +20,9 @@ bool stands_for_first_node(const JobSpec& spec, NodeId place);
 const std::string& first_machine_of(const NodeSpec& place);
 NodeSpec vacated(NodeSpec place, Duration now);  // a Unix time
 
+// Whether the place has had the change that `ordered` was made for. Its time tells it from others.
+bool shows(const NodeSpec& place, const NodeSpec& ordered);
+
 // The nodes, with each role's former machines listed at its present one.
 std::vector<NodeSpec> as_homes(const JobSpec& spec);
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/borrow/changes.h"
 #include "protocol/borrow/roles.h"
 #include "protocol/home/messages.h"
 
@@ -175,6 +176,32 @@ TEST_F(BorrowerTest, RanksOnAnotherRolesMachineStillGetTheirOwn) {
   spec.nodes[2].slots = 2;
   drain(1, 2);
   EXPECT_EQ(watch<Ask>(1).at(0).role, "b");
+}
+
+TEST_F(BorrowerTest, AllChangesThatComeDuringARoundShareTheNext) {
+  Changes changes(spec);
+  changes.on_join_begun({"a", 0, 2}, {"x"});
+  changes.on_join_begun({"b", 1, 3}, {"y"});
+  changes.on_join_ended("a", std::nullopt);
+  EXPECT_EQ(changes.take_actions().size(), 1);
+  changes.on_join_ended("b", std::nullopt);
+  changes.vacate(0, 1s), changes.vacate(1, 1s);
+  EXPECT_TRUE(changes.take_actions().empty());
+  changes.on_round_ended({}, true);
+  EXPECT_EQ(std::get<Changes::BeginRound>(changes.take_actions().back()).vacated.size(), 2);
+}
+
+TEST_F(BorrowerTest, AMachineWhoseJoinHasFailedIsKeptUntilTheRootSaysWhereItIs) {
+  Changes changes(spec);
+  changes.on_join_begun({"a", 0, 2}, {"x"});
+  changes.on_join_ended("a", "no answer");
+  changes.take_actions();
+  changes.on_round_ended({}, false);
+  EXPECT_TRUE(changes.take_actions().empty());
+  changes.repeat();
+  change_machine(2, "x", "a");
+  changes.on_round_ended({}, true);
+  EXPECT_FALSE(std::get<Changes::NotJoined>(changes.take_actions().back()).is_to_release);
 }
 
 TEST_F(BorrowerTest, FilesBelongOnTheMachineThatHasServedTheirRoleLongest) {
