@@ -21,8 +21,14 @@ using protocol::home::StoreEntry;
 
 class Examiner {
  public:
-  Examiner(Contact contact, protocol::JobSpec spec, std::vector<protocol::NodeView> views)
-      : contact_(std::move(contact)), spec_(std::move(spec)), views_(std::move(views)) {}
+  Examiner(Contact contact, protocol::JobSpec spec, std::vector<protocol::NodeView> views,
+           std::set<NodeId> doubted)
+      : contact_(std::move(contact)),
+        spec_(std::move(spec)),
+        views_(std::move(views)),
+        doubted_(std::move(doubted)) {}
+
+  const std::set<NodeId>& with_files() const { return with_files_; }
 
   // Those that it gives no reason may go.
   Result<std::map<NodeId, std::string>> examine(std::vector<NodeId> nodes) {
@@ -56,9 +62,11 @@ class Examiner {
   }
 
   // Without `ferry sbatch`, the script's spares in its first allocation are known by their places.
+  // Outside Slurm, any host of the launch may have the results of an earlier run.
   bool may_have_files(NodeId node) const {
     const protocol::NodeSpec& machine = spec_.nodes[node];
-    if (!script_ || !spec_.rejoin_config.borrows ||
+    if (!script_) return machine.former.empty();
+    if (!spec_.rejoin_config.borrows ||
         (machine.allocation.empty() && scheduler::allocation_of_ferry_sbatch().empty()))
       return have_ranks_begun_on(node);
     const ScriptFiles::Role role = script_->role(machine.role);
@@ -131,7 +139,13 @@ class Examiner {
     return question;
   }
 
-  // The drain has said that a machine with a copy may lose power, so that one may be off by now.
+  // The drain has said that a machine with a copy may lose power, so that one may be off by now. A
+  // standing agent may also have exited, and ferry cannot start another.
+  bool may_go_unseen(NodeId node, const protocol::home::HolderReport& report) const {
+    if (!has_copy(node) || (!script_ && doubted_.contains(node))) return false;
+    return report.is_silent || spec_.agents.launcher == protocol::Launcher::none;
+  }
+
   Result<> look_at_disks(const std::vector<NodeId>& nodes) {
     CallSetting setting = FERRY_TRY(
         plan_calls({agent::home::record_of(spec_)}, {}, FERRY_TRY(question_about(nodes))));
@@ -144,7 +158,7 @@ class Examiner {
       const NodeId node = nodes[index];
       const protocol::home::HolderReport& report = reports.at(index);
       if (!report.old_files.empty()) FERRY_TRY(keep_for(node, report.old_files));
-      if (!report.has_answered && !(has_copy(node) && (report.is_silent || !script_))) {
+      if (!report.has_answered && !may_go_unseen(node, report)) {
         reasons_[node] = fmt::format("ferry cannot see whether its local files are elsewhere: {}",
                                      report.failure.value_or("it does not answer"));
       }
@@ -154,6 +168,7 @@ class Examiner {
 
   Result<> keep_for(NodeId node, const std::vector<std::string>& files) {
     reasons_[node] = fmt::format("it has the only up-to-date copy of {}", fmt::join(files, ", "));
+    with_files_.insert(node);
     const std::string& role = spec_.nodes[node].role;
     if (!script_ || role.empty() || script_->record().files_of(role).has_changed) return {};
     return add_to_role_record(spec_.agents.allocation, RoleRecord::changed(role));
@@ -162,6 +177,8 @@ class Examiner {
   Contact contact_;
   protocol::JobSpec spec_;
   std::vector<protocol::NodeView> views_;
+  std::set<NodeId> doubted_;  // as in GiveUp
+  std::set<NodeId> with_files_;
   protocol::home::StoreTable stores_;
   std::optional<ScriptFiles> script_;  // under Slurm
   std::map<NodeId, std::string> reasons_;
@@ -176,18 +193,24 @@ Result<> examine_machines(const std::string& job, const std::vector<std::string>
   contact.nodes = spec.nodes;
   std::vector<protocol::NodeView> views = FERRY_TRY(fetch_cluster_view(contact, limit)).nodes;
   std::vector<NodeId> nodes;
-  for (const std::string_view machine : machines) {
+  std::set<NodeId> doubted;
+  for (std::string_view machine : machines) {
+    const bool is_doubted = machine.ends_with(doubt_mark);
+    if (is_doubted) machine.remove_suffix(1);
     const std::size_t comma = machine.rfind(',');
     nodes.push_back(FERRY_TRY(find_one_node(contact, std::string(machine.substr(0, comma)))));
+    if (is_doubted) doubted.insert(nodes.back());
     Duration& began = views.at(nodes.back()).report.disk_copy.began;
     began = std::max<Duration>(
         began, parse_number<std::int64_t>(machine.substr(comma + 1)).value_or(0) * 1ns);
   }
-  Examiner examiner(contact, spec, std::move(views));
+  Examiner examiner(contact, spec, std::move(views), std::move(doubted));
   auto reasons = examiner.examine(nodes);
   Json findings = Json::object();
   for (const NodeId node : nodes)
-    findings[spec.nodes[node].name] = reasons ? (*reasons)[node] : reasons.error().message;
+    findings[spec.nodes[node].name] = {
+        {"reason", reasons ? (*reasons)[node] : reasons.error().message},
+        {"has_files", examiner.with_files().contains(node)}};
   return write_all(STDOUT_FILENO, as_bytes("\n" + to_line(findings)));
 }
 

@@ -17,6 +17,8 @@ void GiveUp::on_view(std::span<const protocol::NodeView> views) {
   for (NodeId node = 0; node < views.size(); ++node) {
     if (const Duration began = views[node].report.disk_copy.began; began != Duration())
       copied_at_[node] = began;
+    if (views[node].in_touch && views[node].report.running() > 0)
+      undoubted_.insert(spec_.nodes[node].name);
   }
 }
 
@@ -38,6 +40,7 @@ void GiveUp::await_turn(Place examination) {
     roles.insert(role_of(spec_.nodes[node]));
     arguments.push_back(
         fmt::format("--examine={},{}", spec_.nodes[node].name, copied_at_[node] / 1ns));
+    if (!undoubted_.contains(spec_.nodes[node].name)) arguments.back() += doubt_mark;
   }
   if (examination->locks && !examination->locks->try_to_take(roles))
     return examination->timer->after(timeouts::rejoin_poll_interval,
@@ -61,7 +64,8 @@ void GiveUp::end(Place examination, const Result<std::string>& output) {
     const auto finding = findings.find(spec_.nodes[node].name);
     if (finding == findings.end()) {
       verdict.kept[node] = "";
-    } else if (const auto reason = finding->get<std::string>(); !reason.empty()) {
+    } else if (const auto reason = finding->at("reason").get<std::string>(); !reason.empty()) {
+      if (finding->at("has_files")) undoubted_.erase(spec_.nodes[node].name);
       verdict.kept[node] = reason;
     } else {
       verdict.free.push_back(node);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "cli/rejoin/role_locks.h"
 #include "cli/watch/programs.h"
@@ -43,10 +44,15 @@ class GiveUp {
   const protocol::JobSpec& spec_;
   std::list<Examination> examinations_;
   std::map<NodeId, Duration> copied_at_;  // see DiskCopy
+  // The machines that this watch has seen with ranks since it has last found files there. Any other
+  // may have been kept for a file, by this watch or an earlier one, and is not given up unseen.
+  std::set<std::string> undoubted_;
 };
 
 // What examine() has another process do, since it blocks. It prints its findings. Each of
-// `machines` is NAME,NANOSECONDS, with the time of the last copy that is known.
+// `machines` is NAME,NANOSECONDS, with the time of the last copy that is known, and perhaps
+// `doubt_mark`.
+constexpr char doubt_mark = '?';
 Result<> examine_machines(const std::string& job, const std::vector<std::string>& machines);
 
 // Before a machine of a script leaves the job.
