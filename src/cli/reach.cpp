@@ -48,7 +48,10 @@ class Search {
         request_(std::move(request)),
         next_step_(loop),
         next_call_(loop) {
-    next_call_.after(0s, [this] { fill_up(); });
+    next_call_.after(0s, [this] {
+      take_step();
+      fill_up();
+    });
   }
 
  private:
@@ -64,8 +67,8 @@ class Search {
     if (gone_ == contact_.nodes.size() && contact_.learn_from_file()) {
       refused_afar_ = 0;
       order_ = begin_order();
+      take_step();
     }
-    next_step_.cancel();
     if (gone_ == contact_.nodes.size() && refused_afar_ > 0 && !has_ended_)
       return next_call_.after(until(limit_, timeouts::echo_answer), [this] { finish(failure()); });
     if (order_.is_over()) return finish(failure());
@@ -75,7 +78,11 @@ class Search {
   void take(const CallOrder::Step& step) {
     for (const NodeId node : step.dropped) calls_.erase(node);
     for (const NodeId node : step.called) call(node);
-    next_step_.after(timeouts::agent_call_head_start, [this] { take(order_.take_step()); });
+  }
+
+  void take_step() {
+    take(order_.take_step());
+    next_step_.after(timeouts::agent_call_head_start, [this] { take_step(); });
   }
 
   void call(NodeId node) {
@@ -237,11 +244,11 @@ Result<Contact> choose_job(const std::string& name, Instant limit, Instant hurry
   if (contacts.size() == 1) return contacts.front();
   auto [answering, unreachable] = probe(contacts, limit, hurry);
   // Only a job's own release can tell whether it runs.
-  const auto is_foreign = [](const Contact& contact) {
-    return !contact.release.empty() && contact.release != protocol::release_name();
-  };
-  std::ranges::copy_if(unreachable, std::back_inserter(answering), is_foreign);
-  std::erase_if(unreachable, is_foreign);
+  std::erase_if(unreachable, [&found = answering](const Contact& contact) {
+    if (!answers_in_other_release(contact)) return false;
+    found.push_back(contact);
+    return true;
+  });
   if (answering.size() > 1)
     return fail("several jobs run; pick one with --job: {}", list(answering));
   if (answering.empty() && unreachable.size() == 1) return unreachable.front();

@@ -92,10 +92,13 @@ Result<> check_returned(const Contact& contact) {
 Result<int> await_end(const Contact& contact, const protocol::tree::Overview& overview,
                       bool has_other_launcher, bool was_launcher_here) {
   const Instant limit = Clock::now() + timeouts::stop;
+  const Instant end_of_patience = Clock::now() + timeouts::launcher_return;
   const Contact hosts = hosts_of_ranks(contact, overview);
   const Contact holders = holders_of_stores(contact, overview);
   while (any_agent_in_touch_answers(contact, overview) || !is_over(hosts)) {
-    if (has_other_launcher && lacks_launcher(contact)) {
+    const bool may_return =
+        Clock::now() < end_of_patience && has_launcher_here(contact.credentials.job);
+    if (has_other_launcher && !may_return && lacks_launcher(contact)) {
       has_other_launcher = false;
       FERRY_TRY(attach(contact, {}));
     }
@@ -125,7 +128,8 @@ Result<int> stop(const std::string& job) {
   const protocol::StopRequest request{{128 + SIGTERM, protocol::reason_of_stop_command}};
   FERRY_TRY(ask_in_touch(contact, overview, net::Topic::stop, encode(request)));
   // The agents stay until somebody has taken the output, which a suspended launcher cannot.
-  const bool has_other_launcher = overview.attended && !is_suspended(overview.facts);
+  const bool has_other_launcher =
+      (overview.attended || was_launcher_here) && !is_suspended(overview.facts);
   if (!has_other_launcher) FERRY_TRY(attach(contact, {}));
   return await_end(contact, overview, has_other_launcher, was_launcher_here);
 }

@@ -45,6 +45,9 @@ constexpr Duration local_agent_answer = 10s;
 constexpr Duration local_agent_drain = 10min;
 // How long to wait for a job to end after `ferry stop`, so that a script does not hang on it.
 constexpr Duration stop = 60s;
+// How long `ferry stop` leaves the job's end to a launcher on its own host that is out of touch, as
+// during a change of the root.
+constexpr Duration launcher_return = 10s;
 // How long to wait for one of Slurm's commands. A controller that hangs must not hold up a launch.
 constexpr Duration slurm_query = 20s;
 // How long a question that a script depends on is repeated. It outlasts a controller's restart, and

@@ -43,6 +43,21 @@ TEST(CallOrder, NeverDropsACallThatHasConnected) {
   }
 }
 
+TEST(CallOrder, CallsFewNodesOfAJobThatIsSlowOrHasManyClosedPorts) {
+  CallOrder slow(numbers(1000));
+  std::size_t calls = 0;
+  for (int steps = 0; steps < 10; ++steps) {
+    for (const NodeId node : slow.take_step().called) slow.on_connected(node), ++calls;
+  }
+  EXPECT_EQ(calls, 16);
+  CallOrder refused(numbers(1000));
+  for (auto called = refused.take_step().called; !called.empty();
+       called = refused.fill_up().called) {
+    ASSERT_EQ(called.size(), 1);
+    refused.on_ended(called.front());
+  }
+}
+
 TEST(CallOrder, GivesEveryNodeOneCallWithFullPatience) {
   for (const NodeId count : {0, 1, 4, 5, 6, 128, 129, 260, 1000}) {
     CallOrder order(numbers(count));
