@@ -126,7 +126,7 @@ void declare_auto_drain_config(Syntax& syntax, RunArguments& options) {
   syntax.option("--health-command", "COMMAND", options.auto_drain_config.health_command,
                 "Run this shell command on each node, and drain one where it fails");
   syntax.option("--health-period", "SECONDS", options.health_seconds,
-                "The pause between two runs of the health command (default 5)");
+                "The pause between two runs of the health command (default 2)");
   syntax.option("--notice", "SECONDS", options.notice_seconds,
                 "The time that a node has after SIGTERM or a failed health command (default 30)");
   // Saves the work of a job that will lose a node; no gain in speed. Off, since a signal ends a

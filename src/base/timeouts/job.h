@@ -23,10 +23,12 @@ constexpr int suspension_polls_per_brief_timeout = 6;
 // next day.
 constexpr Duration default_unattended = 24h;
 // The interval between runs of the health command, each of which starts a process on every node.
-constexpr Duration default_health_interval = 5s;
+// With a second for the drain itself, it must fit into the 15% of a notice that no copy needs.
+constexpr Duration default_health_interval = 2s;
 // The time that a node has after SIGTERM or a failed health command. It is the shortest notice of
 // the large clouds, and what Slurm and Kubernetes leave between SIGTERM and SIGKILL.
 constexpr Duration default_notice = 30s;
+static_assert(default_health_interval + 1s <= default_notice * 15 / 100);
 
 // ---- A launch, and the end of a job.
 
