@@ -239,3 +239,15 @@ def test_input_is_whole_after_attach_has_lost_its_reader(ferry):
     (ferry.directory / "stop").touch()
     ferry.execute("bash", "-c", f"{FERRY} attach <input").ok()
     assert (ferry.directory / "input.copy").read_bytes() == data
+
+
+def test_a_stop_lets_a_launcher_on_its_host_return(ferry):
+    job = ferry.start("--local", 2, "-n", 2, CHATTER).wait_running()
+    ranks = [rank["pid"] for rank in job.status()["ranks"]]
+    job.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: not job.status()["attached"], "the job to miss its launcher")
+    stop = ferry.start(subcommand="stop")
+    wait_until(lambda: not any(map(is_alive, ranks)), "the ranks to end")
+    job.process.send_signal(signal.SIGCONT)
+    assert job.wait().status == 128 + signal.SIGTERM
+    assert stop.wait().ok().stdout == ""

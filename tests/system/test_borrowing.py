@@ -133,6 +133,7 @@ def test_the_watch_of_an_attached_launcher_runs_again_too(ferry):
     job.wait_for(lambda: "has died, and runs again" in job.stderr, "the launcher to notice")
     job.ferry("drain", "local1", timeout=120).ok()
     assert placement(job) == ["local0", "ada"]
+    finish_chatter(ferry, job)
 
 
 def test_the_commands_are_refused_where_they_cannot_work(ferry):
@@ -213,6 +214,28 @@ def test_a_node_is_handed_back_though_its_ranks_write_all_the_time(ferry):
     wait_until(lambda: "3 line" in user.read("out"), "the model to run")
     site.set_state("n1", "DRAIN")
     wait_until(lambda: site.state_of("n1") == "drained", "n1 to be free")
+    finish(site, user, job)
+
+
+@needs_root
+@pytest.mark.privileged
+def test_a_slow_request_for_a_node_holds_up_no_other_drain(ferry):
+    site = ferry.own(SharedSite(ferry, 5))
+    (user,) = site.users
+    user.command("mkdir", "slow").ok()
+    user.write("slow/sbatch", "#!/bin/sh\necho $$ >$HOME/request; exec sleep 1000\n")
+    job = submit(user, "n[0-4]", f"PATH=$HOME/slow:$PATH; {RUN}", "--ntasks-per-node=1")
+
+    def is_drained_during_one_request(node):
+        """ferry gives a request up after 20 s, so on a busy machine this may need another try."""
+        request = wait_until(lambda: (pid := user.read("request").strip()) and is_alive(int(pid)) and int(pid),
+                             "a request")
+        site.set_state(node, "DRAIN")
+        wait_until(lambda: f"Slurm wants {node} back" in user.read("err"), f"the drain of {node}")
+        return is_alive(request)
+
+    site.set_state("n1", "DRAIN")
+    assert any(map(is_drained_during_one_request, ["n2", "n3", "n4"]))
     finish(site, user, job)
 
 
