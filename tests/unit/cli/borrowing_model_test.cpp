@@ -208,8 +208,9 @@ class BorrowingModel {
   }
 
   void act(const Changes::Joined& joined) {
- requests_.note_joined(joined.loan.allocation);
- borrower_.on_joined(joined.join.role, now_); }
+    requests_.note_joined(joined.loan.allocation);
+    borrower_.on_joined(joined.join.role, now_);
+  }
   void act(const Changes::NotJoined& failure) {
     if (failure.is_to_release) release(failure.loan.allocation);
     borrower_.on_refusal(failure.join.role, failure.why, now_);
