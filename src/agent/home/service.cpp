@@ -1,7 +1,5 @@
 #include "agent/home/service.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "agent/health_command_line.h"
@@ -91,8 +89,6 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
   // A loss of power may have brought back what an aborted move had removed. The search clears that.
   if (!from_launch && spec.agents.launcher != protocol::Launcher::stand_in) {
     net::Worker(loop_).run([scope = scope_of_search(directories_of(spec))] {
-      constexpr int yields_to_move = 10;  // on Linux this is the thread's alone
-      if (nice(yields_to_move) == -1) log_debug("the search for stores keeps its priority");
       std::ignore = catching([&] { return image::local::find_stores(scope); });
     });
   }
