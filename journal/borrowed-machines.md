@@ -96,7 +96,7 @@ A file from before the stay travels with the script, but was not set aside. So i
 The first plan was to compare from the launcher. But an agent delivers to a successor without being asked.
 Only a node that returns to the same role gets a list. For another role it is like any borrowed machine, whose own files the script sees too; to hide them would take away what no run has removed.
 A second reader (a model) found that the list outlived its role. In one run, n1 left, came back, left again, and then came for n0. The job's end compared the old list with n0's files, and set aside all of n1's older ones. A node that comes without a list now loses the earlier one.
-That step does not run if the earlier loan ended before the node had joined the job, so the list can still stay then.
+That step at first did not run if the earlier loan had ended before the node joined the job, which [was a bug](bugs/stale-list-of-older-files.md).
 A file that `scp` has made during the stay has the owner and the times of one that the script has made, and only root can read the log of such logins. It is moved and not removed, and it has travelled with the script.
 
 ## A request that outlasts its script

@@ -79,11 +79,14 @@ bool DrainTask::try_spares(const NodeState& node, Instant now) {
   const bool uses_link = std::ranges::any_of(
       loads, [&](const auto& each) { return !spec_.share_a_host(self_, each.first); });
   const bool has_time = !copy || !power_off_.leaves_no_time_to_search(*copy, now);
+  const bool is_hurried = copy && latest_freeze(node) < now + timeouts::notices_within;
+  const bool has_patience = now + timeouts::spare_trial_round <= power_off_.end_of_patience();
   spare_trial_.advance({.loads = loads,
                         .candidates = alternatives_,
                         .link_limit = cap > 0 && limit > 0 ? std::min(cap, limit) : cap + limit,
                         .has_deadline = power_off_.is_set(),
-                        .may_compare = uses_link && has_time},
+                        .may_compare = uses_link && has_time,
+                        .wants_second_probe = is_hurried && has_patience && has_time},
                        now);
   bool has_left = false;
   for (const SpareTrial::Action& action : spare_trial_.take_actions()) {

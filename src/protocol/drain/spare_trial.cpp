@@ -44,7 +44,10 @@ void SpareTrial::advance(const Input& input, Instant now) {
            std::ranges::none_of(nodes, [&](NodeId node) { return unanswered_.contains(node); });
   };
   if (step_ == Step::idle) begin(input, now);
-  if (step_ == Step::measuring && is_over(on_trial_)) end_measuring(input, now);
+  if (step_ == Step::measuring && is_over(on_trial_) && input.wants_second_probe)
+    measure(input, Step::measuring_again, now);
+  if ((step_ == Step::measuring || step_ == Step::measuring_again) && is_over(on_trial_))
+    end_measuring(input, now);
   if (step_ == Step::comparing && is_over(on_trial_) && is_over(candidates_)) judge(input, now);
   if (step_ == Step::confirming && is_over(on_trial_)) judge(input, now);
   if (step_ == Step::idle) on_trial_.clear();
@@ -80,9 +83,15 @@ void SpareTrial::begin(const Input& input, Instant now) {
   if (on_trial_.empty() || (!needs_rate && !is_silent)) return;
   for (const auto& [node, load] : input.loads) tried_.insert(node);
   if (!needs_rate) return compare(input, probe_bytes_min, now);
-  step_ = Step::measuring;
+  measure(input, Step::measuring, now);
+}
+
+void SpareTrial::measure(const Input& input, Step step, Instant now) {
+  step_ = step;
   step_ends_ = now + timeouts::spare_trial_round;
-  for (const NodeId node : on_trial_) probe(node, probe_bytes_for(input.loads.at(node).bytes));
+  for (const NodeId node : on_trial_) {
+    if (input.loads.contains(node)) probe(node, probe_bytes_for(input.loads.at(node).bytes));
+  }
 }
 
 void SpareTrial::end_measuring(const Input& input, Instant now) {

@@ -7,6 +7,9 @@
 // A destination that still seems slow is probed once more alone, since drains that began a moment
 // earlier may have been probing it as their candidate.
 //
+// A few lost packets make a short probe many times too slow. So one that would make the drain
+// freeze ahead of other nodes is repeated, and the better one counts.
+//
 // Each destination is tried once, so a drain never goes back and forth.
 #pragma once
 
@@ -56,6 +59,8 @@ class SpareTrial {
     double link_limit = 0;  // in bytes a second, by the source's interfaces or a cap; 0 if unknown
     bool has_deadline = false;
     bool may_compare = true;  // for speed; false if there is no time, or no link
+    bool wants_second_probe =
+        false;  // the rates so far leave no time, but one more round does no harm
   };
 
   void advance(const Input& input, Instant now);
@@ -72,9 +77,10 @@ class SpareTrial {
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
 
  private:
-  enum class Step : std::uint8_t { idle, measuring, comparing, confirming };
+  enum class Step : std::uint8_t { idle, measuring, measuring_again, comparing, confirming };
 
   void begin(const Input& input, Instant now);
+  void measure(const Input& input, Step step, Instant now);
   void end_measuring(const Input& input, Instant now);
   void compare(const Input& input, std::uint64_t bytes_max, Instant now);
   void judge(const Input& input, Instant now);

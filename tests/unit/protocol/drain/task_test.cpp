@@ -735,6 +735,28 @@ TEST_F(Drain, MeasuresTheLinkOfAFullNodeBeforeThePrecopy) {
   EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
 }
 
+TEST_F(Drain, RepeatsOnlyAProbeThatWouldMakeItFreezeEarly) {
+  memory_bytes = 1000 * mebibyte;
+  cluster_view.nodes[1].report.free_memory_bytes = 4 * memory_bytes;
+  const auto count_probes = [&](Duration deadline, double first_rate) {
+    node.leaving.clear();
+    actions.clear();
+    start_with_one_rank({.only = {1}, .deadline = deadline});
+    node.leaving[0] = {.can_freeze = true, .has_destination_answered = true};
+    for (const double rate : {first_rate, 1e9}) {
+      advance();
+      task->on_probe(node.leaving[0].destination, PathRate{rate});
+    }
+    pass(1s);
+    return take<ProbePath>().size();
+  };
+  EXPECT_EQ(count_probes(60s, 1e9), 1);
+  EXPECT_EQ(count_probes(10s, 1e6), 1);
+  EXPECT_EQ(count_probes(60s, 1e6), 2);
+  EXPECT_THAT(take<WarnOfLateness>(), IsEmpty());
+  EXPECT_THAT(take<SteerMove>(), testing::Not(testing::Contains(steers(SteerMove::Kind::freeze))));
+}
+
 // The first probe says that 1000 MiB take 1000 s, and the node has 100.
 class LateDrain : public Drain {
  protected:
