@@ -22,6 +22,9 @@ A join thus makes a fixed number of calls. Two things still grow with the job: t
 
 With 200 agents and 100 ranks on seven cores of a busy machine, the last node was still late. A joining agent searches its disks for stores, which takes 1 to 2 s of CPU time there, and all hundred do so on the same cores.
 That was most of the 130 to 220 CPU seconds of the agents; with spares they take 29. Machines of their own would each spend a second or two, beside the move.
+We ran that search at a lower priority. The one trial was slower, on a busier machine, so that is not in the code.
+
+The question for separate machines is this. **With a core for each agent, are 170 of 512 nodes empty within 30 s if each must borrow?** It takes 682 machines of one core, and has not been run.
 
 ## The policy as state machines
 
