@@ -67,6 +67,47 @@ Programs with threads, and so mpi4py's by default, now have the bound by memory 
 Under Open MPI 4 the second program was slow in 0.3.0 too. Each `MPI_Recv` of a message that had long arrived slept until the listening thread handed the completion over.
 A blocking call now polls once before it sleeps. `MPI_Irecv` with `MPI_Wait` still takes that detour.
 
+## Data stays with its sender
+
+The bound by free memory was broken four ways. A rank that waited in a broadcast took all but 64 MiB of its node, and the next allocation killed the job. The bound that a program had once needed
+never fell. A paused agent's last answer served for every relief. And a sum behind 500 MiB of `MPI_Isend` never came on a node of 400 MiB, because the receiver had to store all that lay before it.
+
+| Option | Outcome |
+|---|---|
+| Plain rendezvous from 4 KiB on for a crowded rank | Only reasoned about. Programs that count on buffering hang, as `held_back.c` and `backlog.c` would, and both end under `mpirun` over TCP |
+| Offers that own their sender's copies too | Only reasoned about. A send that has ended would still need its sender alive, in every way that a rank can end. It is simpler to copy only 1 MiB of what may become an offer, unless the peer is being moved |
+| Offers that need no credit | Only reasoned about: nothing would bound them |
+| Count collectives as waits for a slow rank | Only reasoned about. It would mend one case, and the next kind of wait would fill the node again |
+| **Offers that the receiver fetches as it has room** | Built |
+
+An offer keeps the message's place in the matching, and only its end comes later. So only the program's own messages may become offers: the standing receives of MPICH, of windows and of Open MPI 5 need theirs in order.
+A header's bit says that a message could have been an offer. Such messages and their offers take no credit away from their sender, since the flag `crowded` stops them within two windows. That is what lets a collective's message through with no relief at all.
+
+Reliefs could not all go. A sender that waits in `MPI_Send` for a rank that waits for its next message looks like one beside a slow peer, and someone must then buffer. What changed is what backs them.
+
+- The end of an interval only decides who is due. The agent's answer carries that out, with the room that it has just measured. So the remembered room, the remembered freeze and its time limit are gone.
+- The bound that never fell is gone. A known need is one relief, which is given at the first answer.
+- Messages of over 8 KiB get quick reliefs only up to about an eighth of the free memory, and then one every 10 s. Between ranks of one first node, those of over 16 KiB get no more, which only programs notice that hang under `mpirun`.
+  The eighth is a choice, not a proof: a program that later allocates over seven eighths of what was free can still be killed. A share of nothing would hang `mpi/flood-beside-listener`, which earlier releases ran.
+- Short messages are passed over quickly whether or not a receive names their sender, as the MPIs do.
+
+The questions to awaited ranks stay. Without them a rank beside a slow peer would take an eighth of a large node, and each drain would carry that.
+
+Open MPI 5 matches by itself, and stores each fragment whole. Its eager limit is read anew for each send, so ferry lowers it to 16 KiB for an `MPI_Isend` to a rank of the same first node while 8 MiB are in flight.
+That depends only on completions, so a twin decides alike. Doing the same between nodes would hang programs that end over TCP. With threads it is left out, since the limit is one for all of them.
+
+| Case, on 400 MiB | Before | Now | `mpirun` |
+|---|---|---|---|
+| A broadcast beside 500 MiB of `MPI_Send` | Killed | A peak of 61 MiB | 14 MiB |
+| A sum behind 500 MiB of `MPI_Isend` | No end | 59 MiB | 24 MiB |
+| Two floods, with 200 MiB allocated between them | Killed | 257 MiB | 214 MiB |
+
+**Cost.** A message to a crowded rank takes a round trip more. A sender to a running peer copies 1 MiB of messages over 4 KiB, not 16, so `MPI_Send` waits sooner for a slow receiver.
+A program that needs its backlog in every step waits for one answer of the agent in each. One that needs over an eighth of the node for messages of over 8 KiB waits 10 s for each further quarter. A paused agent now pauses a rank that needs a relief.
+The fast path has one more flag to set for each send.
+
+**Still open.** Each sender's first 1 to 2 MiB lie outside the bound. Under Open MPI 5, messages from other nodes, or from a rank with threads, must still be stored before a later one can come.
+
 ## The copy for the resend
 
 A frame must survive its link, and the obvious ways cost either a copy of every message or a round

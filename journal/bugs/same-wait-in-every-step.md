@@ -7,8 +7,8 @@ Under Intel MPI's own `mpiexec` it takes 2.3 s.
 
 **Fix.** Once the program has taken half of what quick reliefs let in, that amount is the bound. Long messages still stay with their senders from 32 MiB on.
 
-**Cost.** The bound never falls. While a peer is frozen, a rank can take in a quarter more than it has once held.
+**Cost.** The bound never falls. While a peer is frozen, a rank can take in a quarter more than it has once held. That [killed a rank](old-bound-kills-rank.md), so the agent must now name the room each time.
 
-**Test.** `BacklogTest.WhatAProgramHasOnceNeededItGetsAgainWithoutARelief`.
+**Test.** `BacklogTest.WhatAProgramHasOnceNeededItGetsAgainWithoutAWaitIfThereIsRoom`.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

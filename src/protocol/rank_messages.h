@@ -21,7 +21,8 @@ constexpr const char* size_variable = "FERRY_SIZE";
 constexpr const char* first_node_variable =
     "FERRY_FIRST_NODE";                                // the number of the one it began on
 constexpr const char* group_variable = "FERRY_GROUP";  // the lowest rank of its group
-constexpr const char* link_variable = "FERRY_LINK";    // auto, tcp or rdma
+constexpr const char* neighbours_variable = "FERRY_NEIGHBOURS";  // the ranks that began on its node
+constexpr const char* link_variable = "FERRY_LINK";              // auto, tcp or rdma
 
 // One attempt to give a channel a link. Only the two ranks interpret these numbers.
 struct Greeting {
@@ -98,7 +99,9 @@ struct RdmaState {
 };
 
 // Asked by a rank that holds its senders back. FreezeAnswer may never come; ask again.
-struct FreezeQuestion {};
+struct FreezeQuestion {
+  bool stands_still = false;  // for lack of room, and has done so for a while
+};
 
 // Asks for new memory that ranks of one group share. Each member asks with the same values, and
 // again after every Resume until it has the GroupMemoryAnswer.
@@ -169,9 +172,8 @@ struct CloseForkGate {
 };
 
 struct FreezeAnswer {
-  bool amid_freezes = false;  // some rank of the job is between its flush and its resume
-  std::uint64_t room_bytes =
-      UINT64_MAX;  // the most that the rank may now take in beyond what it has
+  bool amid_freezes = false;     // some rank of the job is between its flush and its resume
+  std::uint64_t room_bytes = 0;  // the most that the rank may now take in beyond what it has
 };
 
 // Goes to all members at once, when all run on this node and have asked. A memfd comes with it. The

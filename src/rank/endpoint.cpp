@@ -18,6 +18,7 @@
 #include "protocol/topic.h"
 #include "rank/engine/engine.h"
 #include "rank/lent_memory.h"
+#include "rank/neighbours.h"
 #include "rank/replay/calls.h"
 
 namespace ferry::rank {
@@ -103,6 +104,7 @@ Engine& join_job() {
   check_wire_version();
   const Rank rank = number_from_environment(protocol::rank_variable);
   const std::uint32_t size = number_from_environment(protocol::size_variable);
+  is_neighbour(rank);  // it reads the environment, which the service thread must not
   auto* const engine = new Engine(rank, size, agent_socket(), {.links = links_that_fit(size)},
                                   read_rdma_options(size));
   own_pid = getpid();

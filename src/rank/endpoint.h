@@ -26,6 +26,9 @@ struct Label {
   std::uint64_t tag = 0;
   std::uint32_t data = 0;       // carried along, and not matched
   bool awaits_receive = false;  // of a send(): it ends only once a receive has taken the message
+  // Of a send(): it is a message of the program's, whose receive may end after those of later ones.
+  // Its data may then stay with the sender while the receiver is crowded.
+  bool may_stay = false;
 };
 
 struct Pattern {
@@ -108,7 +111,7 @@ class Endpoint {
   std::size_t poll(Lane lane, std::span<Completion> completions);
 
   // For an MPI library whose programs may count on long messages being buffered. Otherwise those
-  // stay with their senders while this rank is crowded.
+  // wait for their receives while their receiver is crowded.
   static void keep_long_messages_eager();
 
   // For an MPI library that does its own matching: it keeps a received message as unexpected, or

@@ -32,7 +32,10 @@ void Program::send_next() {
 
 // A message's tag is its number among those of its pair.
 void Program::send(const PlannedMessage& planned) {
-  const Envelope envelope{.peer = planned.to, .tag = sent_to_[planned.to]++, .data = planned.bytes};
+  const Envelope envelope{.peer = planned.to,
+                          .tag = sent_to_[planned.to]++,
+                          .data = planned.bytes,
+                          .may_stay = planned.bytes % 2 == 0};
   Bytes bytes = content_of(rank_, planned.to, envelope.tag, planned.bytes);
   const bool may_inject = bytes.size() <= scenario_.limits.eager_bytes && stage_.dice.percent(30);
   if (may_inject && channels_.try_inject(envelope, bytes)) return;

@@ -50,7 +50,7 @@ def peak_megabytes(pid):
 
 
 @over_both_links
-@pytest.mark.parametrize("name", ["sizes", "backlog", "threads", "children", "waiting", "strided"])
+@pytest.mark.parametrize("name", ["sizes", "backlog", "staying", "threads", "children", "waiting", "strided"])
 def test_program(ferry, name, nodes):
     assert ferry.run("-n", 2, "--local", nodes, program(f"channels/{name}")).ok().stdout == "ok\n"
 

@@ -173,6 +173,11 @@ def test_mpi_abort_gives_its_code(ferry, mpi, mode):
     assert run.status == 1 and "MPI_Abort" in run.stderr
 
 
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_messages_that_stay_with_their_sender_arrive_whole_and_in_order(ferry, mpi, nodes):
+    assert ferry.run("--local", nodes, "-n", 2, mpi.program("channels/staying")).ok().stdout == "ok\n"
+
+
 def test_a_rank_takes_in_what_it_must_pass_over(ferry, mpi):
     largest_buffered = {"mpich": 4000, "intel": 256000, "openmpi5": 64000}[mpi.name]
     run = ferry.run("--local", 2, "-n", 3, mpi.program("channels/held_back"), largest_buffered)

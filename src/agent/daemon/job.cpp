@@ -161,7 +161,8 @@ void Job::Parts::route(Rank rank, const protocol::FromRank& message) {
   if (const auto* ask = std::get_if<protocol::AskForRelay>(&message))
     link_broker.relay().give_port(rank, *ask);
   if (const auto* rdma = std::get_if<protocol::RdmaState>(&message)) note_rdma(rank, *rdma);
-  if (std::holds_alternative<protocol::FreezeQuestion>(message)) tell_of_freezes(rank);
+  if (const auto* ask = std::get_if<protocol::FreezeQuestion>(&message))
+    tell_of_freezes(rank, *ask);
   if (const auto* ask = std::get_if<protocol::AskForSeat>(&message)) boards.give_seat(rank, *ask);
   group_memory.on_rank_message(rank, message);
   reunions.watch_requests();
@@ -169,9 +170,10 @@ void Job::Parts::route(Rank rank, const protocol::FromRank& message) {
   slow_node_watch.on_rank_message(rank, message);
 }
 
-void Job::Parts::tell_of_freezes(Rank rank) {
-  tree.locate(rank, [this, rank](const Tree::RankPosition& position) {
-    ranks.tell(rank, protocol::FreezeAnswer{position.amid_freezes, message_room.bytes_for(rank)});
+void Job::Parts::tell_of_freezes(Rank rank, protocol::FreezeQuestion question) {
+  tree.locate(rank, [this, rank, question](const Tree::RankPosition& position) {
+    ranks.tell(rank, protocol::FreezeAnswer{position.amid_freezes,
+                                            message_room.bytes_for(rank, question.stands_still)});
   });
 }
 

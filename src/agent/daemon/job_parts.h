@@ -37,7 +37,7 @@ struct Job::Parts {
   Ranks::Handlers rank_handlers();
   protocol::NodeReport own_report() const;
   void route(Rank rank, const protocol::FromRank& message);
-  void tell_of_freezes(Rank rank);
+  void tell_of_freezes(Rank rank, protocol::FreezeQuestion question);
   void note_rdma(Rank rank, const protocol::RdmaState& rdma);
   void note_change(Rank rank);
   void invite(const protocol::tree::Absent& absent);

@@ -121,6 +121,7 @@ Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Ran
        "PMI_SIZE"},
       spec.rank_count());
   set(values, {protocol::first_node_variable}, node);
+  set(values, {protocol::neighbours_variable}, fmt::format("{}", fmt::join(seat.neighbours, ",")));
   set(values, {protocol::group_variable},
       protocol::group_of(spec, rank).only.value_or(seat.neighbours.front()));
   set(values, {"OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK", "MPI_LOCALRANKID"},

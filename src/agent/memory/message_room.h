@@ -12,8 +12,9 @@ class MessageRoom {
  public:
   MessageRoom(const Context& context, Tree& tree);
 
-  // For a rank that holds its senders back. The user is told once if there is none.
-  std::uint64_t bytes_for(Rank rank);
+  // For a rank that holds its senders back. The user is told once if there is none, or if a rank
+  // has long had all that it may take.
+  std::uint64_t bytes_for(Rank rank, bool stands_still);
 
  private:
   Tree& tree_;

@@ -104,7 +104,8 @@ constexpr Duration fork_gate_poll_interval = 2ms;
 // The interval between reliefs of the senders that a crowded rank holds back. A sender that waits
 // for a core pauses for less. A program that needs 1 GB buffered waits for 16 of them.
 constexpr Duration relief_interval = 250ms;
-// The same while it waits only for ranks that compute. Those may be watching a sender's file.
+// The same while it waits only for ranks that compute, which may be watching a sender's file, and
+// once long messages have taken their share of the node's memory.
 constexpr Duration slow_relief_interval = 10s;
 // How long it awaits such a rank's word that it computes, which may need a new link, and how long
 // that word holds.
@@ -114,9 +115,6 @@ constexpr Duration wait_chain_wait_min = 50ms;
 // How long a buffered send waits for room before it asks whether its receivers do too. The rounds
 // of questions take at least as long again.
 constexpr Duration full_send_buffer = 500ms;
-// How long a rank believes that another is frozen, if no later answer comes. The tree repairs
-// itself sooner.
-constexpr Duration freeze_answer_holds = 10s;
 // How long a rank that has aborted waits for the agent to end it. Exiting first would look like a
 // crash.
 constexpr Duration abort_exit = 10s;

@@ -127,7 +127,19 @@ bool Channels::settle() {
     if (channel->is_open()) acknowledge(*channel);
     settled &= !channel->needs_link();
   }
-  return settled;
+  if (shared_.staying_offers == 0) return settled;
+  // Their receivers will fetch them, or exit, which only a dial shows.
+  for (Channel* channel : by_peer_) {
+    if (channel != nullptr && channel->outbox.has_staying_offers()) keep_in_touch(*channel);
+  }
+  return false;
+}
+
+void Channels::keep_in_touch(Channel& channel) {
+  if (channel.state != Channel::State::closed) return;
+  channel.owes_greeting = true;
+  keep_live(channel);
+  consider_dialing(channel);
 }
 
 void Channels::tell_agent(const FromRank& message) {

@@ -115,6 +115,7 @@ class Channels {
   [[gnu::cold]] Channel& new_channel(Rank peer);
   Channel& open_channel(Rank peer);
   void keep_live(Channel& channel);
+  void keep_in_touch(Channel& channel);
   void tick_by(Instant instant) { next_tick_ = std::min(next_tick_, instant); }
   bool is_due(Instant instant);
   void tend_link(Channel& channel);

@@ -106,10 +106,7 @@ void Channels::greet_declined() {
   std::erase_if(declined_, [this](Channel* channel) {
     if (channel->state == State::closed && shared_.host.is_ahead(channel->peer)) return false;
     channel->declined = false;
-    if (channel->state != State::closed) return true;
-    channel->owes_greeting = true;
-    keep_live(*channel);
-    consider_dialing(*channel);
+    keep_in_touch(*channel);
     return true;
   });
   withholding_ |= !declined_.empty();

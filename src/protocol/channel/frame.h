@@ -39,8 +39,11 @@ constexpr std::uint32_t low_half(std::uint64_t count) {
 // can be in flight.
 struct FrameHeader {
   FrameKind kind : 8 = FrameKind::message;
-  std::uint64_t lane : 6 = 0;
-  std::uint64_t crowded : 1 = 0;  // the sender wants offers in place of long messages
+  std::uint64_t lane : 5 = 0;
+  // Of a message: it would have been an offer, had its sender heard that the receiver is crowded.
+  // Of an offer: MPI would have buffered it, so the receiver fetches it when it has room.
+  std::uint64_t may_stay : 1 = 0;
+  std::uint64_t crowded : 1 = 0;  // the sender wants offers where they are allowed
   std::uint64_t urgent : 1 = 0;   // the sender is waiting for the acknowledgement
   std::uint64_t bytes : 48 = 0;
   std::uint64_t tag = 0;

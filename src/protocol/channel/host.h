@@ -17,6 +17,7 @@ struct Envelope {
   std::uint64_t tag = 0;
   std::uint32_t data = 0;
   bool awaits_receive = false;  // of a send: it is offered, however short it is
+  bool may_stay = false;        // with its sender, while later ones pass; see FrameHeader
 };
 
 // Where the bytes of a message go. Bytes that do not fit are dropped.
@@ -72,9 +73,11 @@ class Host {
   // The caller of send() may use its buffer again.
   virtual void sent(std::uint8_t lane, void* context) = 0;
 
-  // Whether so many unexpected messages wait for the program that long messages should stay with
-  // their senders.
+  // Whether so many unexpected messages wait for the program that messages should stay with their
+  // senders.
   virtual bool crowded() const = 0;
+  // Whether the long messages that this rank sends may wait for their receives.
+  virtual bool lets_long_messages_wait() const { return true; }
   // Whether this sender should get no more credit.
   virtual bool is_ahead(Rank /*peer*/) const { return crowded(); }
 };
@@ -112,6 +115,7 @@ struct ChannelsShared {
   std::size_t copied_bytes = 0;
   std::size_t lent_messages = 0;  // those that may be copied but are still in the sender's buffer
   std::size_t open_sends_bytes = 0;  // an estimate of what MPI keeps for lent and offered messages
+  std::size_t staying_offers = 0;    // those with FrameHeader::may_stay that are not yet requested
 };
 
 }  // namespace ferry::protocol::channel

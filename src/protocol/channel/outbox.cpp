@@ -26,7 +26,6 @@ struct Outbox::Frame {
   std::uint32_t trailing_bytes = 0;  // a copy that is made at once follows in the same block
 
   bool lent() const { return header.kind == FrameKind::message && !copied; }
-  bool may_become_offer() const { return header.bytes > short_bytes_max && lent() && !begun; }
   std::size_t wire_bytes() const { return sizeof header + header.payload_bytes(); }
   std::size_t memory_bytes() const { return 2 * sizeof(Frame) + header.payload_bytes(); }
 
@@ -71,7 +70,10 @@ void Outbox::push_offer(const FrameHeader& header, ByteView message, void* conte
 void Outbox::turn_into_offer(Frame& frame, std::uint64_t sequence) {
   offers_.emplace(sequence, Offer{{frame.payload, frame.header.bytes},
                                   static_cast<std::uint8_t>(frame.header.lane),
-                                  std::exchange(frame.context, std::nullopt).value_or(nullptr)});
+                                  std::exchange(frame.context, std::nullopt).value_or(nullptr),
+                                  frame.header.may_stay != 0});
+  staying_offers_ += frame.header.may_stay;
+  shared_.staying_offers += frame.header.may_stay;
   frame.header.kind = FrameKind::offer;
   frame.header.urgent = 0;
   --shared_.lent_messages;
@@ -80,13 +82,19 @@ void Outbox::turn_into_offer(Frame& frame, std::uint64_t sequence) {
 std::optional<Offer> Outbox::take_offer(std::uint64_t sequence) {
   const auto entry = offers_.extract(sequence);
   if (!entry) return std::nullopt;
-  shared_.open_sends_bytes -= open_send_bytes(entry.mapped().message.size());
+  forget_offer(entry.mapped());
   return entry.mapped();
+}
+
+void Outbox::forget_offer(const Offer& offer) {
+  shared_.open_sends_bytes -= open_send_bytes(offer.message.size());
+  staying_offers_ -= offer.may_stay ? 1 : 0;
+  shared_.staying_offers -= offer.may_stay ? 1 : 0;
 }
 
 void Outbox::give_back_offers() {
   for (const auto& [sequence, offer] : offers_) {
-    shared_.open_sends_bytes -= open_send_bytes(offer.message.size());
+    forget_offer(offer);
     shared_.host.sent(offer.lane, offer.context);
   }
   offers_.clear();
@@ -130,16 +138,26 @@ bool Outbox::has_room_for_copy() const {
                                 shared_.copied_bytes < shared_.limits.rank_copies_bytes);
 }
 
-// A copy can no longer become an offer, so few long messages are copied before they are written.
-bool Outbox::may_copy(const Frame& frame) const {
-  return has_room_for_copy() &&
-         (!frame.may_become_offer() ||
-          (!peer_is_crowded_ && copied_bytes_ < shared_.limits.window_bytes));
+bool Outbox::may_become_offer(const Frame& frame) const {
+  return frame.lent() && !frame.begun &&
+         (frame.header.may_stay ||
+          (frame.header.bytes > short_bytes_max && shared_.host.lets_long_messages_wait()));
 }
 
-bool Outbox::copy_oldest_lent() {
+// A copy can no longer become an offer, so few such messages are copied before they are written.
+// But a move should not hold up a program that sends short ones.
+bool Outbox::may_copy(const Frame& frame, bool peer_is_away) const {
+  if (!has_room_for_copy() || !may_become_offer(frame)) return has_room_for_copy();
+  return !peer_is_crowded_ && (copied_bytes_ < shared_.limits.window_bytes ||
+                               (peer_is_away && frame.header.bytes <= short_bytes_max));
+}
+
+bool Outbox::copy_oldest_lent(bool peer_is_away) {
   while (lent_from_ != nullptr && !lent_from_->lent()) lent_from_ = lent_from_->next;
-  if (lent_from_ == nullptr || !may_copy(*lent_from_)) return false;
+  if (lent_from_ == nullptr || !may_copy(*lent_from_, peer_is_away)) return false;
+  // Only credit can hold back the copies beyond a window.
+  if (!lent_from_->begun && copied_bytes_ >= shared_.limits.window_bytes)
+    lent_from_->header.may_stay = 0;
   copy_payload(*lent_from_);
   give_back(*lent_from_);
   count_copy(*lent_from_);
@@ -247,7 +265,7 @@ std::size_t Outbox::gather(Stamp stamp, bool crowded, std::span<ByteView> pieces
   std::int64_t credit_left = credit();
   Frame* frame = inside_frame() ? cursor_->next : cursor_;
   for (; frame != nullptr && count + 2 <= pieces.size(); frame = frame->next) {
-    if (peer_is_crowded_ && frame->may_become_offer())
+    if (peer_is_crowded_ && may_become_offer(*frame))
       turn_into_offer(*frame, written_ + low_half(frame->header.sequence - written_));
     // The last frame may exceed the credit, so that no message is too large for the window.
     if (credit_left <= 0 && frame->header.credit_cost() > 0) break;

@@ -24,6 +24,7 @@ struct Offer {
   ByteView message;
   std::uint8_t lane = 0;
   void* context = nullptr;
+  bool may_stay = false;
 };
 
 class Outbox {
@@ -34,6 +35,7 @@ class Outbox {
 
   bool empty() const { return oldest_ == nullptr; }
   bool has_offers() const { return !offers_.empty(); }
+  bool has_staying_offers() const { return staying_offers_ > 0; }
   bool all_written() const { return cursor_ == nullptr; }
   bool holds_orders() const { return written_ < orders_pushed_; }
   bool inside_frame() const { return cursor_offset_ > 0; }
@@ -57,7 +59,7 @@ class Outbox {
   void give_back_offers();
 
   bool has_room_for_copy() const;
-  bool copy_oldest_lent();
+  bool copy_oldest_lent(bool peer_is_away);
 
   // These return false if the peer acknowledges a frame that was never sent, or takes an
   // acknowledgement back.
@@ -75,7 +77,7 @@ class Outbox {
   void bring_in_order(FrameHeader& header) const;
 
   // Lists what to write next, as far as the credit goes, and returns the number of pieces. For a
-  // crowded peer, long messages become offers.
+  // crowded peer, long messages and those that may stay become offers.
   std::size_t gather(Stamp stamp, bool crowded, std::span<ByteView> pieces);
   std::size_t gather_rest_of_frame(std::span<ByteView> pieces) const;
 
@@ -88,7 +90,9 @@ class Outbox {
   bool acknowledge_stamp(Stamp stamp);
   void append(Frame& frame);
   void turn_into_offer(Frame& frame, std::uint64_t sequence);
-  bool may_copy(const Frame& frame) const;
+  void forget_offer(const Offer& offer);
+  bool may_become_offer(const Frame& frame) const;
+  bool may_copy(const Frame& frame, bool peer_is_away) const;
   void copy_payload(Frame& frame);
   void count_copy(Frame& frame);
   void give_back(Frame& frame);
@@ -100,8 +104,9 @@ class Outbox {
   Frame* newest_ = nullptr;     // valid unless the outbox is empty
   Frame* lent_from_ = nullptr;  // no message before this one is still in its sender's buffer
   Frame* cursor_ = nullptr;     // the first frame that is not fully written to the current link
-  std::size_t cursor_offset_ = 0;  // the bytes of that frame that are written
-  std::size_t copied_bytes_ = 0;   // this channel's part of ChannelsShared::copied_bytes
+  std::size_t cursor_offset_ = 0;   // the bytes of that frame that are written
+  std::size_t copied_bytes_ = 0;    // this channel's part of ChannelsShared::copied_bytes
+  std::size_t staying_offers_ = 0;  // and of ChannelsShared::staying_offers
   // Sequence numbers, each that of the first frame for which the name is not yet true.
   // acknowledged_ <= pushed_, and on an open link acknowledged_ <= written_ <= pushed_.
   std::uint64_t acknowledged_;

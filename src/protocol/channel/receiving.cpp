@@ -8,7 +8,11 @@ namespace ferry::protocol::channel {
 namespace {
 
 Envelope envelope_of(const Channel& channel, const FrameHeader& header) {
-  return {channel.peer, static_cast<std::uint8_t>(header.lane), header.tag, header.data};
+  return {.peer = channel.peer,
+          .lane = static_cast<std::uint8_t>(header.lane),
+          .tag = header.tag,
+          .data = header.data,
+          .may_stay = header.may_stay != 0};
 }
 
 MutableByteView room_of(const Channel& channel) {

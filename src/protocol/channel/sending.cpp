@@ -42,6 +42,7 @@ void Channels::send(const Envelope& envelope, ByteView message, void* context) {
     send_and_copy(channel, header, message);
     return shared_.host.sent(envelope.lane, context);
   }
+  header.may_stay = envelope.may_stay;
   channel.outbox.push(header, message, context);
   post(channel);
 }
@@ -108,7 +109,7 @@ bool Channels::is_short_of_room() const {
 bool Channels::use_idle_time() {
   if (shared_.lent_messages > 0) {
     for (Channel* channel : live_) {
-      if (channel->outbox.copy_oldest_lent()) return true;
+      if (channel->outbox.copy_oldest_lent(channel->peer_is_away)) return true;
     }
   }
   if (!std::exchange(bulk_unacknowledged_, false)) return false;

@@ -1,22 +1,26 @@
-// Counts the unexpected messages, and decides which senders get no more credit. It is given the
+// Counts the unexpected messages, and decides which data stays with its sender. It is given the
 // time.
 //
-// Up to `crowded_bytes` any sender may run ahead. Beyond that, a sender gets credit as the program
-// takes its messages. But the program may need a message that waits behind those, or one whose
-// sender waits for a rank that is held back. No rank can know that, so senders are relieved as time
-// passes: quickly if the program receives nothing at all, or waits for a later message of that
-// sender, and otherwise slowly. A program that waits only for ranks that compute needs nothing, and
-// its reliefs are rare. No relief takes more than the node's memory allows. None is relieved while
-// any rank is frozen: a wait that a move has caused ends by itself. What a program has once needed
-// and then taken, it gets again without a wait.
+// Up to `crowded_bytes` any sender may run ahead. Beyond that, a sender offers the messages that
+// may stay with it, so that later ones can pass. Its other messages get credit, and its offers are
+// fetched, only as the program takes its messages.
+//
+// But a sender may wait for a send that MPI would have buffered, while the program waits for what
+// that sender does next. No rank can know that, so senders are relieved as time passes: quickly if
+// the program receives nothing at all, or none of that sender's messages that it must pass over,
+// and otherwise slowly. A program that waits only for ranks that compute needs nothing, and its
+// reliefs are rare. Each relief follows an answer of the agent, and takes no more than the room
+// that this names. None is given while any rank is frozen: a wait that a move has caused ends by
+// itself.
 #pragma once
 
+#include <map>
+#include <memory_resource>
 #include <utility>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
-#include "protocol/ids.h"
+#include "protocol/rank_messages.h"
 
 namespace ferry::rank {
 
@@ -24,63 +28,82 @@ class Backlog {
  public:
   static constexpr std::size_t crowded_bytes = 32 * mebibyte;
 
-  explicit Backlog(std::uint32_t size) : senders_(size) {}
+  // What ends the growth that a message is a part of.
+  enum class Brake : std::uint8_t {
+    credit,
+    fetching,  // this rank has asked for the data of an offer
+    sender,    // it offers such messages once it has heard that this rank is crowded
+  };
 
-  void add(Rank sender, std::size_t bytes);
+  explicit Backlog(std::pmr::memory_resource& memory) : streams_(&memory) {}
+
+  void add(Rank sender, std::size_t bytes, Brake brake = Brake::credit);
   void remove(Rank sender, std::size_t bytes);
   void count_received(int messages) { received_ += messages; }
+
+  // ---- Each of these holds for the current interval.
   // A receive or a probe names the sender, and none of its messages here matches.
-  void note_awaited(Rank sender) { senders_[sender].is_awaited = true; }
-  // In this interval the program waits only for ranks that compute; see wait_chain.h.
+  void note_awaited(Rank sender);
+  // The sender's oldest offer has not been fetched.
+  void note_offer(Rank sender, std::size_t bytes, bool mpi_may_buffer);
+  // The program waits only for ranks that compute; see wait_chain.h.
   void note_slow_peers() { has_slow_peers_ = true; }
-  void note_room(std::uint64_t bytes) { room_bytes_ = bytes; }
 
   bool crowded() const { return bytes_ > crowded_bytes; }
-  bool is_ahead(Rank sender) const { return is_full() && senders_[sender].is_ahead(); }
+  bool is_ahead(Rank sender, Brake brake = Brake::credit) const {
+    return crowded() && has_lead({sender, brake});
+  }
 
   // Whether crowded() or some is_ahead() has ended since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
 
-  // Call this while the program calls MPI. Whenever it returns true, ask the agent about freezes
-  // and call end_interval().
-  bool interval_is_over(Instant now, bool withholds_credit);
-  void end_interval(Instant now, bool awaits_a_peer);
-  void note_freezes(Instant now, bool any);
+  // Call this while the program calls MPI. Whenever it returns true, call end_interval() and ask
+  // the agent its question.
+  bool interval_is_over(Instant now, bool holds_senders_back);
+  [[nodiscard]] protocol::FreezeQuestion end_interval(Instant now, bool awaits_a_peer);
+  void relieve(Instant now, const protocol::FreezeAnswer& answer);
 
  private:
-  struct Sender {
-    bool is_ahead() const { return lead_bytes > std::int64_t{64 * kibibyte}; }
-    bool is_passed_over() const { return is_ahead() && is_awaited && !is_being_taken_from; }
-    bool is_ahead_with_short_messages() const { return is_ahead() && sends_short_messages; }
+  using Key = std::pair<Rank, Brake>;
 
-    // What it has added to a full backlog, less what the program has taken since. Below 0 after
+  // When the MPI library would take in such a message under its own launcher.
+  enum class Buffered : std::uint8_t { always, perhaps, not_at_all };
+  enum class Relief : std::uint8_t { none, window, known_need, quarter };
+
+  struct Stream {
+    // What it has added to a crowded backlog, less what the program has taken since. Below 0 after
     // a relief.
     std::int64_t lead_bytes = 0;
-    bool was_taken_from = false;        // since its last turn
-    bool is_being_taken_from = false;   // in this interval
-    bool is_awaited = false;            // likewise
-    bool sends_short_messages = false;  // by the latest that it has added to a full backlog
+    Buffered latest = Buffered::always;
+    Relief due = Relief::none;         // when the agent answers
+    bool was_taken_from = false;       // since its last turn
+    bool is_being_taken_from = false;  // in this interval
+    bool is_awaited = false;           // likewise
+    bool has_offer = false;            // likewise
   };
-  using Choice = bool (Sender::*)() const;
 
-  bool is_full() const { return bytes_ > full_bytes_; }
-  Sender* next(Choice is_chosen);
-  void relieve(bool has_received);
-  void relieve_many(Choice is_chosen);
-  void relieve_one();
+  static bool has_lead(const Key& key, const Stream& stream);
+  static bool is_held(const Key& key, const Stream& stream);
+  bool has_lead(const Key& key) const;
+  void take_from_lead(const Key& key, std::int64_t& bytes);
+  Relief relief_for(const Stream& stream, bool has_received) const;
+  void give_one_its_turn();
+  void spare_the_programs_memory(Instant now, std::uint64_t room_bytes);
+  void share_out(std::uint64_t room_bytes);
 
-  std::vector<Sender> senders_;
+  std::pmr::map<Key, Stream> streams_;  // empty unless the backlog is crowded
   std::size_t bytes_ = 0;
-  std::size_t full_bytes_ = crowded_bytes;  // never falls
-  std::size_t needed_bytes_ = 0;            // the most that a quick relief has let in
-  std::int64_t received_ = 0;               // messages, in this interval
-  std::uint64_t room_bytes_ = UINT64_MAX;   // for one interval's reliefs, by the agent's last word
-  int slow_intervals_ = 0;                  // in a row
-  bool has_slow_peers_ = false;             // in this interval
-  Rank turn_ = 0;
+  std::size_t needed_bytes_ = 0;  // the most that a quick relief has let in
+  std::size_t known_bytes_ = 0;   // the same, once the program has taken half of it
+  std::int64_t received_ = 0;     // messages, in this interval
+  int slow_intervals_ = 0;        // in a row
+  bool has_slow_peers_ = false;   // in this interval
+  Key turn_{};
+  Key served_last_{};
   Instant interval_ends_at_ = Instant::min();
-  Instant frozen_until_ = Instant::min();
-  bool withheld_throughout_ = false;  // in this interval
+  Instant rare_relief_at_ = never;  // never, unless the backlog has outgrown its share
+  bool stands_still_ = false;       // since then, and the agent has yet to hear of it
+  bool held_throughout_ = false;    // in this interval
   bool has_news_ = false;
 };
 

@@ -13,7 +13,10 @@ Envelope envelope_of(Lane lane, const Label& label) {
 }
 
 Label label_of(const Envelope& envelope) {
-  return {envelope.peer, envelope.tag, envelope.data};
+  return {.peer = envelope.peer,
+          .tag = envelope.tag,
+          .data = envelope.data,
+          .may_stay = envelope.may_stay};
 }
 
 }  // namespace
@@ -23,7 +26,7 @@ Engine::Engine(Rank rank, std::uint32_t size, Fd agent_socket,
     : rank_(rank),
       size_(size),
       channels_(rank, size, *this, limits, heap_),
-      backlog_(size),
+      backlog_(heap_),
       mailbox_(channels_, backlog_, heap_),
       links_(channels_, rank, size, std::move(rdma), heap_),
       agent_(std::move(agent_socket)) {
@@ -45,7 +48,8 @@ Engine::~Engine() {
 void Engine::send(Lane lane, const Label& label, ByteView message, void* context) {
   Lock lock(mutex_);
   if (label.peer == rank_) {
-    mailbox_.send_to_self(lane, label, message, context);
+    mailbox_.send_to_self(lane, {label.peer, label.tag, label.data, label.awaits_receive}, message,
+                          context);
   } else {
     // The other lanes bound their own sends.
     const auto may_send = [&] { return lane != Lane::tagged || channels_.may_send(label.peer); };
@@ -57,8 +61,13 @@ void Engine::send(Lane lane, const Label& label, ByteView message, void* context
 }
 
 void Engine::send_to_peer(Lane lane, const Label& label, ByteView message, void* context) {
+  using namespace protocol::channel;
+  constexpr std::size_t staying_bytes_min = kibibyte;  // an offer of less would save little
+  Envelope envelope = envelope_of(lane, label);
+  envelope.may_stay = label.may_stay && message.size() >= staying_bytes_min &&
+                      (message.size() <= short_bytes_max || buffers_long_messages_);
   links_.begin_message(label.peer, message.size());
-  channels_.send(envelope_of(lane, label), message, context);
+  channels_.send(envelope, message, context);
   links_.end_message(label.peer);
 }
 
@@ -82,7 +91,7 @@ bool Engine::copy_out(Lane lane, const Label& label, ByteView message) {
     return taken;
   }
   if (message.size() > protocol::channel::eager_bytes_max) return false;
-  mailbox_.take_whole(lane, label, message);
+  mailbox_.take_whole(lane, {label.peer, label.tag, label.data}, message);
   return true;
 }
 
@@ -118,7 +127,7 @@ void Engine::receive_claimed(void* claim, MutableByteView buffer, void* context)
 }
 
 void Engine::keep_long_messages_eager() {
-  wants_offers_ = false;
+  buffers_long_messages_ = true;
 }
 
 void Engine::note_kept(Rank sender, std::size_t bytes) {
@@ -131,7 +140,7 @@ void Engine::note_taken(Rank sender, std::size_t bytes) {
   const Lock lock(mutex_);
   backlog_.remove(sender, bytes);
   backlog_.count_received(1);
-  if (backlog_.take_news()) channels_.release_credit();
+  follow_backlog();
   end_call();
 }
 

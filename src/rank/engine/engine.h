@@ -90,7 +90,8 @@ class Engine final : protocol::channel::Host {
   void landed(void* token) override { mailbox_.landed(token); }
   void arrived_whole(const Envelope& envelope, ByteView message) override;
   void sent(std::uint8_t lane, void* context) override;
-  bool crowded() const override { return wants_offers_ && backlog_.crowded(); }
+  bool crowded() const override { return backlog_.crowded(); }
+  bool lets_long_messages_wait() const override { return !buffers_long_messages_; }
   bool is_ahead(Rank peer) const override { return backlog_.is_ahead(peer); }
   void send_to_peer(Lane lane, const Label& label, ByteView message, void* context);
   bool copy_out(Lane lane, const Label& label, ByteView message);
@@ -98,6 +99,8 @@ class Engine final : protocol::channel::Host {
 
   // waiting.cpp
   bool progress();
+  void follow_backlog();
+  bool holds_senders_back() const;
   bool watch_rings();
   void end_call();
   void end_busy_call();
@@ -174,7 +177,7 @@ class Engine final : protocol::channel::Host {
   Wakeup program_wakeup_{Wakeup::Sleeper::program};
   unsigned calls_since_progress_ = 0;
   bool core_is_shared_ = false;
-  static inline std::atomic<bool> wants_offers_ = true;
+  static inline std::atomic<bool> buffers_long_messages_ = false;
 
   Wakeup service_wakeup_{Wakeup::Sleeper::service};
   Instant service_wakes_at_ = Instant::min();

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "rank/neighbours.h"
+
 namespace ferry::rank {
 namespace {
 
 using Body = Unexpected::Body;
+using Brake = Backlog::Brake;
 
 std::byte* body_after(Unexpected& message) {
   return reinterpret_cast<std::byte*>(&message + 1);
@@ -33,7 +36,8 @@ Mailbox::Mailbox(protocol::channel::Channels& channels, Backlog& backlog,
     : channels_(channels),
       backlog_(backlog),
       memory_(memory),
-      lanes_{Queues(memory), Queues(memory), Queues(memory), Queues(memory)} {}
+      lanes_{Queues(memory), Queues(memory), Queues(memory), Queues(memory)},
+      unfetched_(&memory) {}
 
 void Mailbox::receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context) {
   Queues& queues = queues_of(lane);
@@ -101,7 +105,14 @@ std::size_t Mailbox::take_completions(Lane lane, std::span<Completion> completio
   return count;
 }
 
-void Mailbox::note_awaited_senders() {
+void Mailbox::note_waits(bool mpi_buffers_long_messages) {
+  for (auto each = unfetched_.begin(); each != unfetched_.end();) {
+    const auto [sender, bytes] = std::pair(each->first.first, each->second->message_bytes);
+    backlog_.note_offer(sender, bytes,
+                        mpi_buffers_long_messages || !is_neighbour(sender) ||
+                            bytes <= buffered_for_neighbours_bytes_max);
+    each = unfetched_.lower_bound({sender + 1, 0});
+  }
   for (const Queues& queues : lanes_) {
     queues.receives.for_each([this](const Receive& receive) {
       if (receive.pattern.source != any_rank) backlog_.note_awaited(receive.pattern.source);
@@ -152,7 +163,10 @@ Mailbox::ReceiveTarget Mailbox::arriving(Lane lane, const Label& label, std::siz
 // because nothing else comes from its sender in the meantime.
 void Mailbox::landed(void* token) {
   Target& target = *static_cast<Target*>(token);
-  if (!target.is_receive) return match_or_queue(static_cast<Unexpected&>(target));
+  if (!target.is_receive) {
+    auto& message = static_cast<Unexpected&>(target);
+    return message.body == Body::being_fetched ? end_fetch(message) : match_or_queue(message);
+  }
   auto& receive = static_cast<Receive&>(target);
   receive.by_pattern.unlink();
   complete(receive, Completion::Kind::received);
@@ -161,7 +175,43 @@ void Mailbox::landed(void* token) {
 void Mailbox::offered(Lane lane, const Label& label, std::size_t bytes, std::uint64_t offer) {
   Unexpected& message = new_unexpected(lane, label, bytes, Body::at_peer);
   message.offer = offer;
+  if (label.may_stay) unfetched_.emplace(std::pair(label.peer, offer), &message);
   match_or_queue(message);
+  if (label.may_stay) fetch_offers(label.peer);
+}
+
+bool Mailbox::has_unfetched_offers(Rank sender) const {
+  const auto oldest = unfetched_.lower_bound({sender, 0});
+  return oldest != unfetched_.end() && oldest->first.first == sender;
+}
+
+void Mailbox::fetch_offers() {
+  for (auto each = unfetched_.begin(); each != unfetched_.end();) {
+    const Rank sender = each->first.first;
+    fetch_offers(sender);
+    each = unfetched_.lower_bound({sender + 1, 0});
+  }
+}
+
+// The message keeps its place in the order of matching.
+void Mailbox::fetch_offers(Rank sender) {
+  while (has_unfetched_offers(sender) && !backlog_.is_ahead(sender, Brake::fetching)) {
+    Unexpected& message = *unfetched_.extract(unfetched_.lower_bound({sender, 0})).mapped();
+    const std::size_t bytes = message.message_bytes;
+    auto* const body = static_cast<std::byte*>(memory_.allocate(bytes));
+    message.body = Body::being_fetched;
+    message.own_buffer = body;
+    backlog_.add(sender, bytes, Brake::fetching);
+    channels_.accept(sender, message.offer, {{body, bytes}, static_cast<Target*>(&message)});
+  }
+}
+
+void Mailbox::end_fetch(Unexpected& message) {
+  message.body = Body::fetched;
+  auto* const receive = static_cast<Receive*>(message.own_context);
+  if (receive == nullptr) return;
+  receive->by_pattern.unlink();
+  deliver(message, *receive);
 }
 
 void Mailbox::sent(Lane lane, void* context) {
@@ -176,7 +226,10 @@ Receive& Mailbox::new_receive(Lane lane, const Pattern& pattern, MutableByteView
 }
 
 Unexpected& Mailbox::new_unexpected(Lane lane, const Label& label, std::size_t bytes, Body body) {
-  backlog_.add(label.peer, memory_bytes(body, bytes));
+  // Offers alone may fill as much as messages may, before their senders are held back.
+  constexpr std::size_t offers_max = Backlog::crowded_bytes / (2 * sizeof(Unexpected));
+  const bool is_bounded = label.may_stay && unfetched_.size() < offers_max;
+  backlog_.add(label.peer, memory_bytes(body, bytes), is_bounded ? Brake::sender : Brake::credit);
   return *new (memory_.allocate(memory_bytes(body, bytes)))
       Unexpected{{.lane = lane, .label = label, .message_bytes = bytes}, body};
 }
@@ -190,7 +243,12 @@ void Mailbox::match_or_queue(Unexpected& message) {
 
 void Mailbox::deliver(Unexpected& message, Receive& receive) {
   const ReceiveTarget receive_target = bind(receive, message.label, message.message_bytes);
+  if (message.body == Body::being_fetched) {
+    message.own_context = &receive;
+    return filling_.push_back(receive.by_pattern);
+  }
   if (message.body == Body::at_peer) {
+    unfetched_.erase({message.label.peer, message.offer});
     filling_.push_back(receive.by_pattern);
     channels_.accept(message.label.peer, message.offer, receive_target);
   } else {
@@ -198,8 +256,15 @@ void Mailbox::deliver(Unexpected& message, Receive& receive) {
     complete(receive, Completion::Kind::received);
   }
   if (message.body == Body::at_own_sender) sent(message.lane, message.own_context);
+  forget(message);
+}
+
+void Mailbox::forget(Unexpected& message) {
   const std::size_t bytes = memory_bytes(message.body, message.message_bytes);
-  backlog_.remove(message.label.peer, bytes);
+  const std::size_t fetched_bytes = message.body == Body::fetched ? message.message_bytes : 0;
+  if (message.body == Body::fetched)
+    memory_.deallocate(const_cast<std::byte*>(message.own_buffer), fetched_bytes);
+  backlog_.remove(message.label.peer, bytes + fetched_bytes);
   memory_.deallocate(&message, bytes);
 }
 

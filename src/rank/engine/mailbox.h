@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "protocol/channel/channels.h"
@@ -27,8 +28,14 @@ class Mailbox {
   void take_whole(Lane lane, const Label& label, ByteView message);
   std::size_t take_completions(Lane lane, std::span<Completion> completions);
 
-  // Tells the backlog which senders the open receives name.
-  void note_awaited_senders();
+  // The offers of messages that MPI would have buffered are fetched as far as the backlog allows.
+  // Call this when it has news.
+  void fetch_offers();
+  bool has_unfetched_offers() const { return !unfetched_.empty(); }
+  bool has_unfetched_offers(Rank sender) const;
+
+  // Tells the backlog which senders the open receives name, and whose offers wait.
+  void note_waits(bool mpi_buffers_long_messages);
   // Those for which the program's receives wait. any_rank stands for what is no plain receive too.
   std::set<Rank> awaited_senders();
 
@@ -60,12 +67,17 @@ class Mailbox {
                              Unexpected::Body body);
   void match_or_queue(Unexpected& message);
   void deliver(Unexpected& message, Receive& receive);
+  void fetch_offers(Rank sender);
+  void end_fetch(Unexpected& message);
+  void forget(Unexpected& message);
   void complete(Receive& receive, Completion::Kind kind);
 
   protocol::channel::Channels& channels_;
   Backlog& backlog_;
   std::pmr::memory_resource& memory_;
   std::array<Queues, protocol::channel::lane_count> lanes_;
+  // By sender and sequence number: the offers with Label::may_stay whose body is at_peer.
+  std::pmr::map<std::pair<Rank, std::uint64_t>, Unexpected*> unfetched_;
   Chain<Receive> filling_;       // matched, and in the hands of the channels
   std::size_t passed_over_ = 0;  // so many of the first tagged completions are no target's
 };

@@ -42,11 +42,12 @@ struct Receive : Target {
 
 // A message that came before its receive.
 struct Unexpected : Target {
-  enum class Body : std::uint8_t { follows, at_peer, at_own_sender };
+  // An offer that may be fetched goes from at_peer through being_fetched to fetched.
+  enum class Body : std::uint8_t { follows, at_peer, being_fetched, fetched, at_own_sender };
   Body body = Body::follows;
   std::uint64_t offer = 0;                // at_peer
-  const std::byte* own_buffer = nullptr;  // at_own_sender
-  void* own_context = nullptr;
+  const std::byte* own_buffer = nullptr;  // at_own_sender, being_fetched or fetched
+  void* own_context = nullptr;            // at_own_sender; or the receive that awaits the fetch
 
   struct IndexEntry;
   Chain<Unexpected> by_arrival{this};

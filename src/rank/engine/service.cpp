@@ -60,10 +60,7 @@ bool Engine::answer_agent() {
                             links_.open_port(answer, std::move(call->descriptors));
                           },
                           [](CloseForkGate close) { fork_gate::close_for(close.lease); },
-                          [&](FreezeAnswer answer) {
-                            backlog_.note_freezes(Clock::now(), answer.amid_freezes);
-                            backlog_.note_room(answer.room_bytes);
-                          },
+                          [&](FreezeAnswer answer) { backlog_.relieve(Clock::now(), answer); },
                           [&](const GroupMemoryAnswer& answer) {
                             take_group_memory(answer, std::move(call->descriptors));
                           },

@@ -103,8 +103,18 @@ std::optional<collectives::Outcome> Engine::advance(const collectives::Call& cal
 
 bool Engine::progress() {
   calls_since_progress_ = 0;
-  if (backlog_.take_news()) channels_.release_credit();
+  follow_backlog();
   return links_.progress();
+}
+
+void Engine::follow_backlog() {
+  if (!backlog_.take_news()) return;
+  mailbox_.fetch_offers();
+  channels_.release_credit();
+}
+
+bool Engine::holds_senders_back() const {
+  return channels_.withholds_credit() || mailbox_.has_unfetched_offers();
 }
 
 // A way back to MPI and into the next poll takes longer than several looks at the rings, and a
@@ -163,7 +173,7 @@ void Engine::note_rest(Instant now) {
 // Whoever has a send open may be waiting for credit. The waits of threads that take turns are too
 // short to count.
 void Engine::follow_waits(Instant now, bool program_is_away) {
-  if (!wait_chain_.is_due(now, channels_.withholds_credit()) || loans_ != Loans::allowed) return;
+  if (!wait_chain_.is_due(now, holds_senders_back()) || loans_ != Loans::allowed) return;
   WaitChain::Program program;
   if (!channels_.has_open_sends()) {
     program.wait = long_wait;
@@ -173,7 +183,8 @@ void Engine::follow_waits(Instant now, bool program_is_away) {
           awaited_sender_ < size_ ? std::set{awaited_sender_} : mailbox_.awaited_senders();
   }
   const auto is_no_help = [this](Rank rank) {
-    return rank >= size_ || rank == rank_ || backlog_.is_ahead(rank);
+    return rank >= size_ || rank == rank_ || backlog_.is_ahead(rank) ||
+           mailbox_.has_unfetched_offers(rank);
   };
   if (std::ranges::any_of(program.awaited, is_no_help)) program.awaited.clear();
   for (const Label& label : wait_chain_.look(now, program)) copy_out(Lane::pmi, label, {});
@@ -181,12 +192,11 @@ void Engine::follow_waits(Instant now, bool program_is_away) {
 }
 
 void Engine::relieve_senders(Instant now, bool for_orders) {
-  if (!backlog_.interval_is_over(now, channels_.withholds_credit())) return;
-  mailbox_.note_awaited_senders();
+  if (!backlog_.interval_is_over(now, holds_senders_back())) return;
+  mailbox_.note_waits(buffers_long_messages_);
   if (!for_orders && wait_chain_.awaits_slow_ranks(now, long_wait)) backlog_.note_slow_peers();
-  backlog_.end_interval(now, channels_.awaits_a_peer());
+  channels_.tell_agent(backlog_.end_interval(now, channels_.awaits_a_peer()));
   channels_.release_credit();
-  channels_.tell_agent(protocol::FreezeQuestion{});
   carry_out();
 }
 

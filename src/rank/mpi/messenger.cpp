@@ -13,7 +13,9 @@ class EndpointMessenger final : public Messenger {
            endpoint_->try_inject(Lane::tagged, label, message);
   }
   void send(const Label& label, ByteView message, void* context) override {
-    endpoint_->send(Lane::tagged, label, message, context);
+    Label own = label;
+    own.may_stay = true;
+    endpoint_->send(Lane::tagged, own, message, context);
   }
   void receive(const Pattern& pattern, MutableByteView buffer, void* context) override {
     endpoint_->receive(Lane::tagged, pattern, buffer, context);

@@ -48,8 +48,10 @@ int Port::bind(::fid* other, std::uint64_t flags) {
 
 ssize_t Port::send(const Send& operation) {
   require_host_memory(operation.buffer.data(), "under MPICH or its kin");
-  const Label label{addresses_->rank_at(operation.peer), operation.tag,
-                    static_cast<std::uint32_t>(operation.data)};
+  const Label label{.peer = addresses_->rank_at(operation.peer),
+                    .tag = operation.tag,
+                    .data = static_cast<std::uint32_t>(operation.data),
+                    .may_stay = (operation.tag & untagged_bit) == 0};
   const bool silent = selective_completion_ && (operation.flags & FI_COMPLETION) == 0;
   void* context = silent ? nullptr : operation.context;
   if (SynchronousSend::take_over(label)) [[unlikely]] {

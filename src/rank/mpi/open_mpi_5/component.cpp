@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "protocol/mpi_variables.h"
 #include "rank/mpi/libraries.h"
+#include "rank/mpi/open_mpi_5/sends_ahead.h"
 #include "rank/mpi/open_mpi_5/transport.h"
 #include "rank/mpi/open_mpi_5/unexpected.h"
 #include "rank/mpi/open_mpi_5/windows.h"
@@ -37,6 +38,7 @@ int add_communicator(Communicator* communicator) {
 
 int remove_communicator(Communicator* communicator) {
   transport->early_fragments().note_removed(communicator);
+  forget_receivers(communicator);
   return ob1.remove_communicator(communicator);
 }
 
@@ -47,6 +49,7 @@ void watch_communicators() {
   ob1 = *library.matcher;
   library.matcher->add_communicator = add_communicator;
   library.matcher->remove_communicator = remove_communicator;
+  if (!is_open_mpi_6 && !carries_own_messages) watch_sends_ahead(*library.matcher, *transport);
 }
 
 int add_peers(Module*, std::size_t count, Process** processes, Peer* peers, void* reachable) {

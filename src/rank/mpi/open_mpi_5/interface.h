@@ -193,6 +193,10 @@ struct Matcher {
   std::array<void*, 4> unused;
   int (*add_communicator)(Communicator*);
   int (*remove_communicator)(Communicator*);
+  std::array<void*, 5> unused_by_ferry;
+  // Its place in release 6 has not been checked.
+  int (*begin_send)(const void* buffer, std::size_t count, void* type, int peer, int tag, int mode,
+                    Communicator*, void** request);
 };
 
 // The library's own symbols.

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "rank/device_memory.h"
 #include "rank/mpi/open_mpi_5/reads.h"
+#include "rank/mpi/open_mpi_5/sends_ahead.h"
 #include "rank/mpi/open_mpi_5/unexpected.h"
 
 namespace ferry::rank::mpi::open_mpi_5 {
@@ -114,6 +115,7 @@ Descriptor* Transport::packed(Convertor* source, std::size_t header_bytes, std::
 
 void Transport::post(Fragment& fragment, Peer peer, std::uint8_t kind) {
   fragment.peer = peer;
+  last_receiver = rank_of(peer);
   endpoint_.send(Lane::tagged, {rank_of(peer), fragment_tag, kind}, fragment.contents(), &fragment);
 }
 

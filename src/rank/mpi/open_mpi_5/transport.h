@@ -46,6 +46,8 @@ class Transport : public Module {
                   const Read& pending);
   int progress();
 
+  bool has_room() const { return unawaited_bytes_ < unawaited_bytes_max; }
+
   EarlyFragments& early_fragments() { return early_fragments_; }
 
  private:
@@ -56,7 +58,6 @@ class Transport : public Module {
   void* allocate_memory(std::size_t bytes);
   void free_memory(void* memory, std::size_t bytes);
   std::size_t pack_into(MutableByteView room, Convertor* source) const;
-  bool has_room() const { return unawaited_bytes_ < unawaited_bytes_max; }
   void send_unawaited(Peer peer, Descriptor* descriptor, std::uint8_t kind);
   void receive_into(std::byte* buffer);
   void post(Fragment& fragment, Peer peer, std::uint8_t kind);

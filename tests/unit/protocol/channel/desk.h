@@ -18,7 +18,8 @@ class Desk final : public Host {
   }
 
   void send(Rank peer, std::string_view text) {
-    channels.send({.peer = peer}, as_bytes(outgoing_.emplace_back(text)), nullptr);
+    channels.send({.peer = peer, .may_stay = lets_stay}, as_bytes(outgoing_.emplace_back(text)),
+                  nullptr);
   }
 
   void wait(Duration duration) {
@@ -70,7 +71,7 @@ class Desk final : public Host {
 
   void offered(const Envelope& envelope, std::size_t bytes, std::uint64_t offer) override {
     ++offers;
-    channels.accept(envelope.peer, offer, arriving(envelope, bytes));
+    if (accepts) channels.accept(envelope.peer, offer, arriving(envelope, bytes));
   }
 
   const Rank rank;
@@ -82,6 +83,8 @@ class Desk final : public Host {
   std::size_t completed_sends = 0;
   std::size_t offers = 0;
   bool is_crowded = false;
+  bool lets_stay = false;
+  bool accepts = true;
   bool discards = false;
   bool takes_detours = false;
   std::vector<std::pair<DetourAddress, std::string>> detours;  // taken and not yet carried

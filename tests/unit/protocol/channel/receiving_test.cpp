@@ -64,6 +64,28 @@ TEST(ChannelReceiving, ACrowdedRankGetsOffersOfTheLongMessagesThatAreNotYetWritt
   EXPECT_EQ(a.completed_sends, texts.size());
 }
 
+TEST(ChannelReceiving, ARankDoesNotSettleWhileItHasOfferedWhatMpiWouldHaveBuffered) {
+  Desk a(0), b(1);
+  acquaint(a, b);
+  b.is_crowded = a.lets_stay = true;
+  b.accepts = false;
+  for (const char letter : {'a', 'b'}) {
+    a.send(1, std::string(8 * kibibyte, letter));
+    carry_all(a, b);
+    b.wait(1s);
+    carry_all(a, b);
+  }
+  EXPECT_EQ(b.offers, 1U);
+  EXPECT_FALSE(a.channels.settle());
+  break_link(a, b);
+  a.wait(1s);
+  EXPECT_FALSE(a.channels.settle());
+  const std::size_t completed = a.completed_sends;
+  a.channels.on_dial_failed({1, a.take<Dial>().value().greeting.generation, true});
+  EXPECT_TRUE(a.channels.settle());
+  EXPECT_EQ(a.completed_sends, completed + 1);
+}
+
 TEST(ChannelReceiving, CreditOutlastsItsThirtyTwoBits) {
   Desk a(0), b(1);
   acquaint(a, b);

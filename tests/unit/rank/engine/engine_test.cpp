@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "unit/rank/engine/exchange.h"
 
 namespace ferry::rank {
@@ -131,6 +133,34 @@ TEST_P(EngineTest, AReceiverThatWaitsTakesMoreThanItsCredit) {
       engine.inject(lane, {.peer = 1}, out);
     }
     engine.inject(lane, {.peer = 1, .tag = 1}, {});
+  });
+}
+
+// The receiver's node has no room, so it fetches offers only as it takes messages. Some of its
+// receives thus meet a fetch that is under way. Every third is cut short.
+TEST_P(EngineTest, AMessagePassesThoseThatStayWithTheirSender) {
+  constexpr std::size_t words = 4 * kibibyte, messages = 2048;
+  SmallJob job(2, GetParam());
+  job.room_bytes = 0;
+  std::vector<std::uint64_t> out(words + messages), in(words);
+  std::iota(out.begin(), out.end(), 0);
+  const auto message = [&](std::size_t number) { return std::span(out).subspan(number, words); };
+  job.run([&](Engine& engine) {
+    if (engine.rank() == 0) {
+      for (std::size_t number = 0; number < messages; ++number)
+        engine.send(lane, {.peer = 1, .may_stay = true}, std::as_bytes(message(number)), nullptr);
+      engine.inject(lane, {.peer = 1, .tag = 1}, {});
+      return await(engine, messages);
+    }
+    engine.receive(lane, {.tag = 1}, {}, nullptr);
+    await(engine, 1);
+    for (std::size_t number = 0; number < messages; ++number) {
+      const auto room = std::span(in).first(number % 3 == 0 ? 100 : words);
+      engine.receive(lane, {}, std::as_writable_bytes(room), nullptr);
+      await(engine, 1);
+      EXPECT_TRUE(std::ranges::equal(room, message(number).first(room.size()))) << number;
+    }
+    engine.linger();
   });
 }
 

@@ -74,6 +74,8 @@ class SmallJob {
     tell(rank, protocol::Resume{});
   }
 
+  std::atomic<std::uint64_t> room_bytes = 4096 * mebibyte;  // for a crowded rank
+
  private:
   struct VoterId {
     Fd line;
@@ -114,6 +116,9 @@ class SmallJob {
         Overloaded{[&](const protocol::Dial& dial) { calls_.push_back({rank, dial}); },
                    [&](const protocol::Flushed& flushed) { voter_ids_[rank].flushed = flushed; },
                    [&](const protocol::RdmaState& rdma) { fallbacks_ += !rdma.fallback.empty(); },
+                   [&](protocol::FreezeQuestion) {
+                     tell(rank, protocol::FreezeAnswer{.room_bytes = room_bytes});
+                   },
                    [](const protocol::Abort& abort) { FERRY_CHECK(abort.reason.empty()); },
                    [](const auto&) {}},
         message.value());
