@@ -101,7 +101,8 @@ def test_ranks_with_different_providers_agree_on_tcp_at_once(ferry):
     assert finish(trial) == []
 
 
-@pytest.mark.parametrize("provider, reason", [("psm3", "aborts the process"), ("strict", "not known to be safe")])
+@pytest.mark.parametrize("provider, reason", [("psm3", "aborts the process"), ("strict", "not known to be safe"),
+                                              ("udp;ofi_rxd", "not known to be safe")])
 def test_auto_takes_tcp_in_place_of_a_provider_that_is_not_known_to_be_safe(ferry, provider, reason):
     trial = start(ferry, provider, link="auto", layout="-n 2 --local 2")
     trial.job.wait_for(lambda: WARNING in trial.job.stderr, "the warning")
@@ -131,8 +132,10 @@ def test_the_library_leaves_no_file_mapped_and_takes_no_signal(ferry):
         return set(files.split()), signals
 
     without = look("tcp")
-    choose(ferry, "tcp;ofi_rxm")
-    assert look("fabric") == without
+    for provider in "tcp;ofi_rxm", "strict":
+        choose(ferry, provider)
+        assert look("fabric") == without
+        (ferry.directory / "fabric").unlink()
 
 
 def test_ferry_check_tries_the_named_provider(ferry):

@@ -68,7 +68,7 @@ class Pair final : public rdma::QueuePair {
   }
 
   Result<> connect(const rdma::Address& peer) override {
-    peer_ = FERRY_TRY(port_.endpoint->find_peer(peer.endpoint));
+    peer_ = FERRY_TRY(port_.endpoint->find_peer(peer));
     next_ = {.key = peer.ring_address, .connection = peer.queue_pair};
     return {};
   }
@@ -167,6 +167,10 @@ class FabricDevice final : public rdma::Device, Endpoint::Listener {
                                                            std::uint32_t ring_bytes) override {
     return std::make_unique<Pair>(
         port_, connection, FERRY_TRY(SharedMemory::make_transient(2 * std::size_t{ring_bytes})));
+  }
+
+  bool has_place_for(const rdma::Address& peer) const override {
+    return port_.endpoint->has_place_for(peer);
   }
 
   std::size_t poll(std::span<Completion> completions) override {

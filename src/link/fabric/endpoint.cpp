@@ -1,8 +1,12 @@
 #include "link/fabric/endpoint.h"
 
 #include <rdma/fi_cm.h>
+#include <sys/resource.h>
 
 #include <cstring>
+
+#include "base/log.h"
+#include "base/random.h"
 
 namespace ferry::link::fabric {
 namespace {
@@ -11,8 +15,13 @@ constexpr std::size_t receive_count = 128;
 constexpr std::size_t send_count = 256;
 
 // A peer has a new name after each of its moves. A provider may still be sending to the old one, so
-// none is removed.
-constexpr std::size_t peers_max = 16384;
+// none is removed. The provider tcp keeps a socket for each, beside those of the links.
+std::size_t peers_that_fit(const Settings& settings) {
+  constexpr std::size_t peers_max = 16384;
+  rlimit limit{};
+  if (settings.core_provider() != "tcp" || getrlimit(RLIMIT_NOFILE, &limit) != 0) return peers_max;
+  return std::min<std::size_t>(peers_max, limit.rlim_cur / 8);
+}
 
 // Equal on all nodes, unlike std::hash of two builds.
 std::uint64_t fingerprint(ByteView bytes) {
@@ -42,10 +51,25 @@ Result<std::unique_ptr<Endpoint>> Endpoint::open(const Settings& settings) {
   std::unique_ptr<Endpoint> endpoint(new Endpoint(FERRY_TRY(Library::load(settings))));
   FERRY_TRY(endpoint->find_provider(settings));
   FERRY_TRY(endpoint->open_objects());
-  FERRY_TRY(endpoint->register_buffers());
+  FERRY_TRY(endpoint->make_buffers());
   FERRY_TRY(endpoint->read_address());
   FERRY_TRY(endpoint->post_receives());
+  endpoint->peers_max_ = peers_that_fit(settings);
   return endpoint;
+}
+
+// An endpoint does not close while a region is bound to it. Any other region must outlast the
+// receives that the endpoint has in it.
+Endpoint::~Endpoint() {
+  if (region_ && has_mode(FI_MR_ENDPOINT)) region_.reset();
+}
+
+void Endpoint::close(fid& object) {
+  const std::size_t kind = object.fclass;
+  if (const int error = fi_close(&object); error != 0)
+    say("libfabric has not closed an object of class {} (error {}), so this rank may not be able "
+        "to move",
+        kind, -error);
 }
 
 Result<> Endpoint::check(std::string_view call, long result) const {
@@ -57,7 +81,7 @@ Result<> Endpoint::check(std::string_view call, long result) const {
 Result<> Endpoint::find_provider(const Settings& settings) {
   const decltype(info_) hints(library_->dupinfo(nullptr), library_->freeinfo);
   if (!hints) return fail("libfabric has no memory");
-  hints->caps = FI_MSG;
+  hints->caps = FI_MSG | FI_REMOTE_COMM;  // for peers within the node, opx would map a file
   hints->mode = FI_CONTEXT | FI_CONTEXT2;
   hints->ep_attr->type = FI_EP_RDM;
   hints->ep_attr->max_msg_size = packet_bytes;
@@ -88,16 +112,19 @@ Result<> Endpoint::open_objects() {
   return check("fi_enable", fi_enable(endpoint_.get()));
 }
 
-Result<> Endpoint::register_buffers() {
+Result<> Endpoint::register_region(MutableByteView buffers) {
+  FERRY_TRY(check("fi_mr_reg", fi_mr_reg(domain_.get(), buffers.data(), buffers.size(),
+                                         FI_SEND | FI_RECV, 0, 1, 0, into(region_), nullptr)));
+  if (!has_mode(FI_MR_ENDPOINT)) return {};
+  FERRY_TRY(check("fi_mr_bind", fi_mr_bind(region_.get(), &endpoint_->fid, 0)));
+  return check("fi_mr_enable", fi_mr_enable(region_.get()));
+}
+
+Result<> Endpoint::make_buffers() {
   constexpr std::size_t count = receive_count + send_count;
   const MutableByteView all =
       memory_.emplace(FERRY_TRY(SharedMemory::make_transient(count * sizeof(Buffer)))).bytes();
-  FERRY_TRY(check("fi_mr_reg", fi_mr_reg(domain_.get(), all.data(), all.size(), FI_SEND | FI_RECV,
-                                         0, 1, 0, into(region_), nullptr)));
-  if ((info_->domain_attr->mr_mode & FI_MR_ENDPOINT) != 0) {
-    FERRY_TRY(check("fi_mr_bind", fi_mr_bind(region_.get(), &endpoint_->fid, 0)));
-    FERRY_TRY(check("fi_mr_enable", fi_mr_enable(region_.get())));
-  }
+  if (has_mode(FI_MR_LOCAL)) FERRY_TRY(register_region(all));
   const std::span buffers(reinterpret_cast<Buffer*>(all.data()), count);
   receives_ = buffers.first(receive_count);
   for (Buffer& buffer : receives_) unposted_receives_.push_back(&buffer);
@@ -108,6 +135,7 @@ Result<> Endpoint::register_buffers() {
 Result<> Endpoint::read_address() {
   std::size_t bytes = address_.endpoint.size();
   FERRY_TRY(check("fi_getname", fi_getname(&endpoint_->fid, address_.endpoint.data(), &bytes)));
+  address_.endpoint_serial = random_number();
   const std::uint64_t port = fingerprint(std::as_bytes(std::span(address_.endpoint)));
   std::memcpy(address_.port.gid.data(), &port, sizeof port);
   const std::string network =
@@ -117,13 +145,21 @@ Result<> Endpoint::read_address() {
   return {};
 }
 
-Result<fi_addr_t> Endpoint::find_peer(const rdma::EndpointName& name) {
-  if (const auto known = known_peers_.find(name); known != known_peers_.end()) return known->second;
-  fi_addr_t peer = FI_ADDR_NOTAVAIL;
-  if (known_peers_.size() == peers_max ||
-      fi_av_insert(peers_.get(), name.data(), 1, &peer, 0, nullptr) != 1)
+// The provider would take a new endpoint for the dead one of its name, and go on where that ended.
+bool Endpoint::has_place_for(const rdma::Address& peer) const {
+  const auto known = known_peers_.find(peer.endpoint);
+  if (known == known_peers_.end()) return known_peers_.size() < peers_max_;
+  return known->second.serial == peer.endpoint_serial;
+}
+
+Result<fi_addr_t> Endpoint::find_peer(const rdma::Address& peer) {
+  const auto known = known_peers_.find(peer.endpoint);
+  if (known != known_peers_.end()) return known->second.number;
+  fi_addr_t number = FI_ADDR_NOTAVAIL;
+  if (fi_av_insert(peers_.get(), peer.endpoint.data(), 1, &number, 0, nullptr) != 1)
     return fail("{} does not take a peer's address", info_->fabric_attr->prov_name);
-  return known_peers_[name] = peer;
+  known_peers_[peer.endpoint] = {peer.endpoint_serial, number};
+  return number;
 }
 
 int Endpoint::send(fi_addr_t peer, std::uint32_t sender, ByteView header, ByteView payload) {
@@ -132,7 +168,7 @@ int Endpoint::send(fi_addr_t peer, std::uint32_t sender, ByteView header, ByteVi
   buffer.sender = sender;
   std::ranges::copy(payload, std::ranges::copy(header, buffer.packet.begin()).out);
   const auto result = fi_send(endpoint_.get(), buffer.packet.data(), header.size() + payload.size(),
-                              fi_mr_desc(region_.get()), peer, &buffer);
+                              region_descriptor(), peer, &buffer);
   if (result == 0) free_sends_.pop_back();
   return static_cast<int>(result);
 }
@@ -141,7 +177,7 @@ Result<> Endpoint::post_receives() {
   for (; !unposted_receives_.empty(); unposted_receives_.pop_back()) {
     Buffer& buffer = *unposted_receives_.back();
     const auto result = fi_recv(endpoint_.get(), buffer.packet.data(), packet_bytes,
-                                fi_mr_desc(region_.get()), FI_ADDR_UNSPEC, &buffer);
+                                region_descriptor(), FI_ADDR_UNSPEC, &buffer);
     if (result == -FI_EAGAIN) break;
     FERRY_TRY(check("fi_recv", result));
   }

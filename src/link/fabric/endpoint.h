@@ -25,10 +25,12 @@ class Endpoint {
   };
 
   static Result<std::unique_ptr<Endpoint>> open(const Settings& settings);
+  ~Endpoint();
 
   // The fields of the address that all its connections share.
   const rdma::Address& address() const { return address_; }
-  Result<fi_addr_t> find_peer(const rdma::EndpointName& name);
+  bool has_place_for(const rdma::Address& peer) const;
+  Result<fi_addr_t> find_peer(const rdma::Address& peer);  // only if it has a place
 
   // Copies the packet. Returns 0, -FI_EAGAIN if it must be offered again, or another error.
   int send(fi_addr_t peer, std::uint32_t sender, ByteView header, ByteView payload);
@@ -44,8 +46,14 @@ class Endpoint {
     alignas(64) std::array<std::byte, packet_bytes> packet;
   };
 
+  struct Peer {
+    std::uint64_t serial = 0;
+    fi_addr_t number = FI_ADDR_NOTAVAIL;
+  };
+
+  static void close(fid& object);
   struct Close {
-    void operator()(auto* object) const { fi_close(&object->fid); }
+    void operator()(auto* object) const { close(object->fid); }
   };
   template <class Fid>
   using Owned = std::unique_ptr<Fid, Close>;
@@ -55,12 +63,15 @@ class Endpoint {
   Result<> check(std::string_view call, long result) const;
   Result<> find_provider(const Settings& settings);
   Result<> open_objects();
-  Result<> register_buffers();
+  Result<> make_buffers();
+  bool has_mode(int memory_mode) const { return (info_->domain_attr->mr_mode & memory_mode) != 0; }
+  Result<> register_region(MutableByteView buffers);
+  void* region_descriptor() const { return region_ ? fi_mr_desc(region_.get()) : nullptr; }
   Result<> read_address();
   Result<> post_receives();
   void complete(Listener& listener, void* context, std::size_t bytes, const char* failure);
 
-  // They are closed from the last to the first.
+  // They are closed from the last to the first, but for a region that is bound to the endpoint.
   const std::unique_ptr<Library> library_;
   std::unique_ptr<fi_info, void (*)(fi_info*)> info_{nullptr, library_->freeinfo};
   std::optional<SharedMemory> memory_;
@@ -74,7 +85,8 @@ class Endpoint {
   std::span<Buffer> receives_;  // the buffers for sends follow them
   std::vector<Buffer*> unposted_receives_;
   std::vector<Buffer*> free_sends_;
-  std::map<rdma::EndpointName, fi_addr_t> known_peers_;  // at most peers_max
+  std::map<rdma::EndpointName, Peer> known_peers_;  // at most peers_max_
+  std::size_t peers_max_ = 0;
   rdma::Address address_;
 };
 

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <sys/socket.h>
 
+#include <csignal>
 #include <map>
 #include <set>
 
@@ -85,6 +86,16 @@ void* give_nothing() {
   return errno = ENODEV, nullptr;
 }
 
+// opx takes signals when it is opened, and keeps them when it is closed and unloaded.
+int keep_action(int number, const struct sigaction* /*action*/, struct sigaction* present) {
+  return sigaction(number, nullptr, present);
+}
+
+sighandler_t keep_handler(int number, sighandler_t /*handler*/) {
+  struct sigaction present{};
+  return sigaction(number, nullptr, &present) == 0 ? present.sa_handler : SIG_ERR;
+}
+
 void* load_part(const char* path, int mode);
 
 void* replacement_for(std::string_view name) {
@@ -94,6 +105,7 @@ void* replacement_for(std::string_view name) {
   for (void* const found :
        {is("getenv", get_variable), is("setenv", set_variable), is("socket", make_socket),
         is("accept", accept_socket), is("socketpair", make_sockets), is("dlopen", load_part),
+        is("sigaction", keep_action), is("signal", keep_handler),
         is("ibv_get_device_list", list_devices), is("ibv_open_device", open_device),
         is("rdma_create_id", refuse), is("rdma_create_ep", refuse), is("rdma_getaddrinfo", refuse),
         is("rdma_get_devices", give_nothing), is("rdma_create_event_channel", give_nothing)}) {

@@ -18,7 +18,6 @@ using Row = std::pair<std::string_view, std::string_view>;
 // Each with the kernel's driver for its card.
 constexpr std::array<Row, 3> card_providers{
     {{"cxi", "class/cxi_user"}, {"efa", "bus/pci/drivers/efa"}, {"opx", "bus/pci/drivers/hfi1"}}};
-constexpr std::array<std::string_view, 2> socket_providers{"tcp", "udp"};
 
 constexpr std::array<Row, 7> unsafe_providers{{
     {"psm3", "it aborts the process when a peer has moved"},
@@ -74,8 +73,8 @@ Result<> check_provider(const Settings& settings, bool is_required) {
   if (settings.provider.find_first_of("^,") != std::string::npos || core.starts_with("ofi_"))
     return fail("{} must name one provider, such as cxi or 'tcp;ofi_rxm', not '{}'",
                 provider_variable, settings.provider);
-  if (is_required || std::ranges::count(socket_providers, core) > 0 ||
-      std::ranges::count(card_providers, core, &Row::first) > 0)
+  // udp is not among these, since one stray datagram crashes its layer ofi_rxd.
+  if (is_required || core == "tcp" || std::ranges::count(card_providers, core, &Row::first) > 0)
     return {};
   return fail("the provider {} is not known to be safe, so only --link fabric takes it", core);
 }

@@ -45,8 +45,9 @@ struct Address {
   std::uint64_t ring_address = 0;
   std::uint32_t ring_key = 0;
   std::uint32_t ring_bytes = 0;
-  std::uint64_t network = 0;  // two ends can talk only if it is equal; 0 for verbs
-  EndpointName endpoint{};    // only for libfabric
+  std::uint64_t network = 0;          // two ends can talk only if it is equal; 0 for verbs
+  EndpointName endpoint{};            // only for libfabric
+  std::uint64_t endpoint_serial = 0;  // random, since a name can be used again
 };
 
 // Copies a part of the send ring to the same offset in the peer's receive ring. The peer gets a
@@ -88,6 +89,9 @@ class Device {
   virtual std::string name() const = 0;
   virtual Result<std::unique_ptr<QueuePair>> make_queue_pair(std::uint32_t connection,
                                                              std::uint32_t ring_bytes) = 0;
+
+  // If not, the link takes TCP, and nothing has failed.
+  virtual bool has_place_for(const Address& /*peer*/) const { return true; }
 
   // Returns how many it has filled.
   virtual std::size_t poll(std::span<Completion> completions) = 0;

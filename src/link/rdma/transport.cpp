@@ -117,7 +117,8 @@ void Transport::release(Connection* connection) {
 }
 
 bool Transport::connect(Connection& connection, const Address& peer) {
-  if (state_ != State::ready || unreachable_.contains(peer.port)) return false;
+  if (state_ != State::ready || unreachable_.contains(peer.port) || !device_->has_place_for(peer))
+    return false;
   const Result<> connected = connection.connect(peer);
   if (connected) return true;
   fall_back(connected.error().message);

@@ -3,8 +3,10 @@
 //
 //   efa-direct   messages of 8 KiB at most, in any order; registered buffers only; no inject
 //   opx, efa     it overwrites 64 bytes at each context
-//   cxi          a region must be bound to the endpoint and enabled; nothing moves unless the queue
-//                is read
+//   cxi          a region must be bound to the endpoint and enabled, and is closed before it;
+//   nothing
+//                moves unless the queue is read
+//   opx          it takes signals for good, and serves only a caller that needs no local peers
 //   rxm          a send may return -FI_EAGAIN at any time
 //   all          a send's buffer is read late; a send to an endpoint that has gone fails
 //
@@ -18,6 +20,7 @@
 #include <rdma/fi_endpoint.h>
 #include <rdma/fi_errno.h>
 #include <rdma/providers/fi_prov.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -58,10 +61,11 @@ static struct sockaddr_un address_of(const char* name) {
 
 static int close_object(struct fid* object) {
   if (object->fclass == FI_CLASS_EP) {
+    RULE(!is_bound);
     close(wire);
     wire = -1;
   }
-  if (object->fclass == FI_CLASS_MR) RULE(wire < 0);
+  if (object->fclass == FI_CLASS_MR) is_bound = is_enabled = 0;
   if (object->fclass == FI_CLASS_FABRIC) RULE(open_objects == 1);
   return --open_objects, free(object), 0;
 }
@@ -187,7 +191,11 @@ static int open_domain(struct fid_fabric* fabric, struct fi_info* info, struct f
   return *domain = make(FI_CLASS_DOMAIN), (*domain)->ops = &calls, (*domain)->mr = &memory, 0;
 }
 
+static void on_signal(int number) {}
+
 static int open_fabric(struct fi_fabric_attr* wish, struct fid_fabric** fabric, void* context) {
+  signal(SIGUSR2, on_signal);
+  sigaction(SIGTERM, &(struct sigaction){.sa_handler = on_signal}, NULL);
   static struct fi_ops_fabric calls = {sizeof calls, open_domain};
   return *fabric = make(FI_CLASS_FABRIC), (*fabric)->ops = &calls, 0;
 }
@@ -196,13 +204,14 @@ static int get_info(uint32_t version, const char* node, const char* service, uin
                     const struct fi_info* hints, struct fi_info** result) {
   const int modes = FI_MR_LOCAL | FI_MR_ENDPOINT | FI_MR_ALLOCATED | FI_MR_PROV_KEY;
   if (!hints || hints->ep_attr->type != FI_EP_RDM ||
-      (hints->caps & ~(FI_MSG | FI_SEND | FI_RECV)) || hints->tx_attr->msg_order ||
-      !(hints->mode & FI_CONTEXT2) || (hints->domain_attr->mr_mode & modes) != modes)
+      (hints->caps & ~(FI_SEND | FI_RECV)) != (FI_MSG | FI_REMOTE_COMM) ||
+      hints->tx_attr->msg_order || !(hints->mode & FI_CONTEXT2) ||
+      (hints->domain_attr->mr_mode & modes) != modes)
     return -FI_ENODATA;
   struct fi_info* info = *result = calloc(1, 512);  // room for the fields of later versions
   info->tx_attr = calloc(1, 512), info->rx_attr = calloc(1, 512), info->ep_attr = calloc(1, 512);
   info->domain_attr = calloc(1, 512), info->fabric_attr = calloc(1, 512);
-  info->caps = FI_MSG, info->mode = FI_CONTEXT2, info->ep_attr->type = FI_EP_RDM,
+  info->caps = FI_MSG | FI_REMOTE_COMM, info->mode = FI_CONTEXT2, info->ep_attr->type = FI_EP_RDM,
   info->ep_attr->max_msg_size = MESSAGE_MAX;
   info->domain_attr->mr_mode = modes, info->domain_attr->name = strdup("strict"),
   info->fabric_attr->name = strdup("strict");
