@@ -1,10 +1,13 @@
 // Tells a GPU's memory from the host's, for the buffers of MPI calls. An MPI that is built for CUDA
-// has loaded the driver by the end of MPI_Init. Without the driver, each test costs one branch.
+// has loaded the driver by the end of MPI_Init, and a program may do so later. Without the driver,
+// each test costs two branches.
 #pragma once
 
 #include <dlfcn.h>
 
 #include <array>
+
+#include "image/guest/search_path.h"
 
 namespace ferry::rank {
 
@@ -48,11 +51,19 @@ inline bool is_on_device(const void* address) {
 // After MPI_Init. From then on, the CPU's touch of device memory ends the rank with an explanation.
 void watch_for_device_pointers();
 
+// Call this before is_on_device().
+void look_at_new_libraries();
+inline void look_for_late_driver() {
+  if (image::has_new_load.load(std::memory_order_relaxed)) [[unlikely]]
+    look_at_new_libraries();
+}
+
 // These two stop the job after a failure.
 void copy_with_cuda(void* to, const void* from, std::size_t bytes);
 [[noreturn]] void refuse_device_pointer(const char* where);
 
 inline void require_host_memory(const void* address, const char* where) {
+  look_for_late_driver();
   if (is_on_device(address)) refuse_device_pointer(where);
 }
 

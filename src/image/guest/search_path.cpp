@@ -49,7 +49,8 @@ void before_search(const char* name, const char* directories, char* const* envir
 
 extern "C" [[gnu::used]] void* ferry_before_dlopen(const char* name, void* caller) {
   if (name != nullptr) {
-    ferry::image::has_begun_a_load = true;
+    if (std::strstr(name, "libcuda.so") != nullptr) ferry::image::has_asked_for_cuda = true;
+    ferry::image::has_begun_a_load = ferry::image::has_new_load = true;
     if (auto* const task = ferry::image::before_first_load.load()) task();
     ferry::image::before_load(name, caller);
   }

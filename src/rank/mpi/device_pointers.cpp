@@ -1,8 +1,10 @@
 // What becomes of a device pointer that reaches code for the CPU.
 #include <fmt/core.h>
+#include <link.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <mutex>
 #include <tuple>
 
 #include "protocol/report.h"
@@ -33,15 +35,47 @@ void on_memory_fault(int number, siginfo_t* fault, void* context) {
   if (fault->si_code <= 0) raise(number);  // a true fault comes again by itself
 }
 
-}  // namespace
+std::mutex driver_mutex;
+bool is_watching = false;
 
-void watch_for_device_pointers() {
-  if (cuda.get_attributes != nullptr || !find_cuda()) return;
+// It costs little unless a library has come since the last call.
+bool has_new_driver() {
+  static unsigned long long loads_seen = 0;
+  unsigned long long loads = 0;
+  const auto look = [](dl_phdr_info* object, std::size_t /*bytes*/, void* count) {
+    *static_cast<unsigned long long*>(count) = object->dlpi_adds;
+    if (object->dlpi_adds == loads_seen) return -1;
+    return std::string_view(object->dlpi_name).find("libcuda.so") != std::string_view::npos ? 1 : 0;
+  };
+  const bool is_found = dl_iterate_phdr(look, &loads) > 0;
+  loads_seen = loads;
+  return is_found;
+}
+
+void take_driver() {
+  if (cuda.get_attributes != nullptr || !has_new_driver() || !find_cuda()) return;
   sigaction(SIGSEGV, nullptr, &earlier_fault_action);
   struct sigaction action = earlier_fault_action;
   action.sa_sigaction = on_memory_fault;
   action.sa_flags = (action.sa_flags & (SA_ONSTACK | SA_NODEFER | SA_RESTART)) | SA_SIGINFO;
   sigaction(SIGSEGV, &action, nullptr);
+}
+
+}  // namespace
+
+void watch_for_device_pointers() {
+  const std::scoped_lock lock(driver_mutex);
+  is_watching = true;
+  take_driver();
+  image::has_new_load = true;
+}
+
+// Another thread's dlopen of the driver may still be under way, so the looks then go on.
+void look_at_new_libraries() {
+  const std::scoped_lock lock(driver_mutex);
+  if (!image::has_asked_for_cuda) image::has_new_load = false;
+  if (is_watching) take_driver();
+  if (!is_watching || cuda.get_attributes != nullptr) image::has_new_load = false;
 }
 
 // A copy to the device may return before it is complete.

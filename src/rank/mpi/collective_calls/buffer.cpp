@@ -19,6 +19,7 @@ Buffer::Buffer(const Communicator& communicator, const Data& data, int block_cou
     all_bytes_ += data.count_of(block) * type_bytes_ * (data.is_uneven ? 1 : block_count);
   }
   is_valid_ = data.start != nullptr || all_bytes_ == 0 || needs_copy_;
+  look_for_late_driver();
   needs_copy_ |= is_on_device(data.start);  // MPI_Pack can read it, if the MPI is built for CUDA
 }
 

@@ -4,6 +4,7 @@
 
 #include "rank/device_memory.h"
 #include "rank/mpi/collective_calls/buffer.h"
+#include "rank/mpi/one_sided/communicators.h"
 
 namespace ferry::rank::mpi::collective_calls {
 
@@ -40,11 +41,43 @@ struct Counts {
   Address out = 0;
 };
 
-// `call` gets the two buffers in the host's memory.
-int with_host_copies(const void* in, void* out, Handle type, Counts counts, auto call) {
+inline Counts counts_for_all(Address count) {
+  return {count, count};
+}
+
+// Between two groups, the root says MPI_ROOT and the others of its group say MPI_PROC_NULL.
+inline Counts counts_for_root(Handle communicator, Address count, int root) {
+  if (!one_sided::is_intercommunicator(communicator))
+    return {count, root == one_sided::rank_in(communicator) ? count : 0};
+  if (root == library.null_rank) return {};
+  return root < 0 ? Counts{0, count} : Counts{count, 0};
+}
+
+// Between two groups too, the input has a block for each rank of the own one.
+inline Counts counts_in_blocks(Handle communicator, Address count) {
+  return {count * one_sided::size_of(communicator), count};
+}
+
+inline Counts counts_in_blocks(Handle communicator, Numbers counts) {
+  if (counts.is_null()) return {};
+  Address all = 0;
+  for (int rank = one_sided::size_of(communicator); rank-- > 0;) all += counts[rank];
+  return {all, counts[one_sided::rank_in(communicator)]};
+}
+
+// Sets `in` and `out` to buffers in the host's memory, and makes the call.
+int in_host_memory(const void*& in, void*& out, Handle type, Handle communicator, auto find_counts,
+                   auto call) {
+  look_for_late_driver();
+  if ((!is_on_device(in) && !is_on_device(out)) || !one_sided::take_over_windows() ||
+      one_sided::is_null_communicator(communicator)) [[likely]]
+    return call();
+  const Counts counts = find_counts();
   HostCopy input(in, counts.in, type);
   HostCopy output(out, in == in_place() ? counts.in : counts.out, type);
-  const int status = call(input.get(), output.get());
+  in = input.get();
+  out = output.get();
+  const int status = call();
   output.write_back();
   return status;
 }

@@ -39,14 +39,34 @@ bool find_arithmetic(Reduction& reduction) {
   return reduction.arithmetic != nullptr;
 }
 
-// Open MPI lets the two buffers be one in some calls.
+// That depends on the library's build and settings, so a call among no other ranks asks it.
+bool library_takes_one_buffer_for_both(const Reduction& reduction) {
+  static const bool takes = [&] {
+    Handle alone = 0;
+    Handle handler = 0;
+    if (FERRY_MPI(_Comm_split, library.self, 0, 0, &alone) != 0) return false;
+    FERRY_MPI(_Comm_create_errhandler, +[] {}, &handler);
+    FERRY_MPI(_Comm_set_errhandler, alone, handler);
+    Bytes both(reduction.element_bytes);
+    const int error = FERRY_MPI(_Reduce, both.data(), both.data(), 1, reduction.type,
+                                reduction.operation, 0, alone);
+    FERRY_MPI(_Errhandler_free, &handler);
+    FERRY_MPI(_Comm_free, &alone);
+    return error == 0;
+  }();
+  return takes;
+}
+
+// A rank's buffers are its own affair, so only a call that the library would refuse may go there
+// for their sake. Open MPI always lets the two be one in some calls.
 bool has_valid_buffers(const Reduction& reduction, const void* in, const void* out) {
   if (in == nullptr) return false;
   if (reduction.own_count == 0 && !reduction.scatters()) return in != in_place();
   const bool may_alias =
       reduction.scatters() || (reduction.function == Function::allreduce && reduction.count == 1);
-  if (reduction.own_count > 0 &&
-      (out == nullptr || (in == out && !(library.is_open_mpi && may_alias))))
+  if (reduction.own_count > 0 && out == nullptr) return false;
+  if (reduction.own_count > 0 && in == out && !(library.is_open_mpi && may_alias) &&
+      !library_takes_one_buffer_for_both(reduction))
     return false;
   return out != in_place() && (in != in_place() || out != nullptr);
 }
@@ -147,23 +167,12 @@ Status reduce(Communicator& communicator, Reduction reduction, const void* in, v
     return {};
   Call call = reduction.call_for(in == in_place() ? out : in, out);
   // No trial covers this, since it can crash MPICH. The other ranks may not be in place.
-  if (reduction.scatters() && in == in_place()) call.notes |= collectives::note::for_library;
+  if (reduction.scatters() && (in == in_place() || (in == out && !library.is_open_mpi)))
+    call.notes |= collectives::note::for_library;
   const std::size_t finished_bytes = run_stages(communicator, call, entry.stages);
   if (finished_bytes == reduction.bytes()) return 0;
   entry.last_call_for_library = entry.calls + calls_left_to_library;
   return finish_in_library(call, finished_bytes, next);
-}
-
-// `next` uses the variables `in` and `out`, so it gets the copies too.
-Status reduce_anywhere(Communicator& communicator, Reduction reduction, const void*& in, void*& out,
-                       auto next) {
-  if (!is_on_device(in) && !is_on_device(out)) [[likely]]
-    return reduce(communicator, std::move(reduction), in, out, next);
-  const Counts counts{reduction.count, reduction.own_count};
-  return with_host_copies(in, out, reduction.type, counts, [&](const void* from, void* to) {
-    const Status status = reduce(communicator, std::move(reduction), in = from, out = to, next);
-    return status ? *status : next();
-  });
 }
 
 Reduction for_all(Handle type, Handle operation, Address count) {
@@ -230,39 +239,44 @@ std::size_t run_stages(Communicator& communicator, const Call& whole,
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the lists bring their own, and Count is a type
 
-#define FERRY_WRAP_REDUCTION(name, parameters, arguments, reduction) \
-  FERRY_WRAP_COLLECTIVE(                                             \
-      name, parameters, arguments,                                   \
-      reduce_anywhere(communicator, reduction, in, out, [&] { return next arguments; }))
+// `attempt` uses the variables `in` and `out`, so it gets the copies too.
+#define FERRY_WRAP_WITH_COPIES(name, parameters, arguments, counts, attempt) \
+  FERRY_WRAP(name, parameters, arguments,                                    \
+             return in_host_memory(in, out, type, comm, [&] { return counts; }, [&] { attempt; }))
+
+#define FERRY_WRAP_REDUCTION(name, parameters, arguments, counts, reduction)                      \
+  FERRY_WRAP_WITH_COPIES(name, parameters, arguments, counts,                                     \
+                         FERRY_TRY_COLLECTIVE(arguments, reduce(communicator, reduction, in, out, \
+                                                                [&] { return next arguments; })))
 
 #define FERRY_WRAP_SCAN(name)                                                                   \
-  FERRY_WRAP(                                                                                   \
+  FERRY_WRAP_WITH_COPIES(                                                                       \
       name, (const void* in, void* out, int count, Handle type, Handle operation, Handle comm), \
-      (in, out, count, type, operation, comm),                                                  \
-      if (cuda.get_attributes == nullptr) return next(in, out, count, type, operation, comm);   \
-      return with_host_copies(in, out, type, Counts{count, count},                              \
-                              [&](const void* host_in, void* host_out) {                        \
-                                return next(host_in, host_out, count, type, operation, comm);   \
-                              }))
+      (in, out, count, type, operation, comm), counts_for_all(count),                           \
+      return next(in, out, count, type, operation, comm))
 
-#define FERRY_WRAP_REDUCTIONS(suffix, Count)                                                    \
-  FERRY_WRAP_REDUCTION(                                                                         \
-      Allreduce##suffix,                                                                        \
-      (const void* in, void* out, Count count, Handle type, Handle operation, Handle comm),     \
-      (in, out, count, type, operation, comm), for_all(type, operation, count))                 \
-  FERRY_WRAP_REDUCTION(Reduce##suffix,                                                          \
-                       (const void* in, void* out, Count count, Handle type, Handle operation,  \
-                        int root, Handle comm),                                                 \
-                       (in, out, count, type, operation, root, comm),                           \
-                       for_root(communicator, type, operation, count, root))                    \
-  FERRY_WRAP_REDUCTION(                                                                         \
-      Reduce_scatter_block##suffix,                                                             \
-      (const void* in, void* out, Count count, Handle type, Handle operation, Handle comm),     \
-      (in, out, count, type, operation, comm), in_blocks(communicator, type, operation, count)) \
-  FERRY_WRAP_REDUCTION(Reduce_scatter##suffix,                                                  \
-                       (const void* in, void* out, const Count* counts, Handle type,            \
-                        Handle operation, Handle comm),                                         \
-                       (in, out, counts, type, operation, comm),                                \
+#define FERRY_WRAP_REDUCTIONS(suffix, Count)                                                   \
+  FERRY_WRAP_REDUCTION(                                                                        \
+      Allreduce##suffix,                                                                       \
+      (const void* in, void* out, Count count, Handle type, Handle operation, Handle comm),    \
+      (in, out, count, type, operation, comm), counts_for_all(count),                          \
+      for_all(type, operation, count))                                                         \
+  FERRY_WRAP_REDUCTION(Reduce##suffix,                                                         \
+                       (const void* in, void* out, Count count, Handle type, Handle operation, \
+                        int root, Handle comm),                                                \
+                       (in, out, count, type, operation, root, comm),                          \
+                       counts_for_root(comm, count, root),                                     \
+                       for_root(communicator, type, operation, count, root))                   \
+  FERRY_WRAP_REDUCTION(                                                                        \
+      Reduce_scatter_block##suffix,                                                            \
+      (const void* in, void* out, Count count, Handle type, Handle operation, Handle comm),    \
+      (in, out, count, type, operation, comm), counts_in_blocks(comm, count),                  \
+      in_blocks(communicator, type, operation, count))                                         \
+  FERRY_WRAP_REDUCTION(Reduce_scatter##suffix,                                                 \
+                       (const void* in, void* out, const Count* counts, Handle type,           \
+                        Handle operation, Handle comm),                                        \
+                       (in, out, counts, type, operation, comm),                               \
+                       counts_in_blocks(comm, Numbers(counts)),                                \
                        in_uneven_blocks(communicator, type, operation, Numbers(counts)))
 
 // NOLINTEND(bugprone-macro-parentheses)
