@@ -159,6 +159,18 @@ def test_a_destination_needs_fitting_gpus(site):
     site.finish()
 
 
+@pytest.mark.parametrize("visible", ["1", "0,1"])
+def test_a_gpu_that_does_not_answer_bars_only_the_ranks_that_see_it(site, visible):
+    site = site()
+    site.gpus[0].lose_first_gpu()
+    job = site.start(env={"CUDA_VISIBLE_DEVICES": visible})
+    if visible == "1":
+        job.move([0], "host2")
+    else:
+        assert "GPU 0, which does not answer" in job.refusal(0, "host2")
+    site.finish()
+
+
 def test_a_gpu_that_is_named_by_its_uuid_is_refused(site):
     site = site()
     job = site.start(env={"CUDA_VISIBLE_DEVICES": site.gpus[0].uuids[0]})

@@ -29,6 +29,8 @@ Result<> check_fit(const Need& need, std::size_t number, const Survey& node,
   if (number >= node.devices.size())
     return fail("it needs GPU {}, and the destination has {} GPUs", number, node.devices.size());
   const Device& device = node.devices[number];
+  if (!device.fault.empty())
+    return fail("GPU {} of the destination does not answer: {}", number, device.fault);
   if (device.has_mig) return fail("GPU {} of the destination is divided by MIG", number);
   if (device.name != need.device.name)
     return fail("its GPU {} is of the type {}, and the destination's is of the type {}", number,
@@ -70,6 +72,9 @@ Result<> add_process(Needs& needs, const Survey& node, int host_pid,
     const auto entry = visible ? entry_for(*visible, number, device) : std::nullopt;
     need.is_visible |= !visible || entry || need.bytes > 0;
     need.is_named_by_uuid |= entry && entry->starts_with("GPU-");
+    const bool may_be_named = visible && visible->find("GPU-") != std::string::npos;
+    if (!device.fault.empty() && (need.is_visible || may_be_named))
+      return fail("it may see GPU {}, which does not answer: {}", number, device.fault);
     uses_mig |= need.is_visible && device.has_mig;
   }
   if (uses_mig) return fail("it uses a GPU that is divided by MIG, which the driver cannot save");
@@ -95,6 +100,7 @@ Result<std::vector<UuidPair>> Booking::book(const Needs& needs, const Survey& no
   std::vector<UuidPair> pairs;
   for (std::size_t i = 0; i < std::min(needs.devices.size(), node.devices.size()); ++i) {
     const std::string& uuid = node.devices[i].uuid;
+    if (uuid.empty() || needs.devices[i].device.uuid.empty()) continue;  // it does not answer
     booked_bytes(uuid) += bytes_[uuid] = needs.devices[i].bytes;
     pairs.push_back({needs.devices[i].device.uuid, uuid});
   }

@@ -20,6 +20,7 @@ struct Device {
   std::uint64_t free_bytes = 0;
   bool has_mig = false;
   std::vector<Context> contexts;
+  std::string fault;  // if it does not answer; the rest is then unknown
 };
 
 struct Survey {

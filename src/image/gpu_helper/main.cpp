@@ -101,8 +101,10 @@ Result<Survey> survey() {
   Survey found{FERRY_TRY(text_from("nvmlSystemGetDriverVersion"))};
   unsigned count = 0;
   FERRY_TRY(call(nvml, "nvmlDeviceGetCount_v2", &count));
-  for (unsigned index = 0; index < count; ++index)
-    found.devices.push_back(FERRY_TRY(describe(index)));
+  for (unsigned index = 0; index < count; ++index) {
+    const Result<Device> device = describe(index);
+    found.devices.push_back(device ? *device : Device{.fault = device.error().message});
+  }
   return found;
 }
 

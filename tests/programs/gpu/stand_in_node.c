@@ -88,6 +88,7 @@ int nvmlDeviceGetCount_v2(unsigned* count) {
   return *count = read_node().count, 0;
 }
 int nvmlDeviceGetHandleByIndex_v2(unsigned number, long* handle) {
+  if (number == 0 && access(in_node("first_gpu", ".is_lost"), F_OK) == 0) return 15;
   return *handle = number, 0;
 }
 int nvmlDeviceGetUUID(long gpu, char* text) {

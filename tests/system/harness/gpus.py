@@ -29,6 +29,9 @@ class NodeGpus:
         draft.write_text("\n".join([driver, *(f"{each} {name} {mebibytes} {mig:d}" for each in self.uuids[:count])]))
         draft.rename(self._directory / "gpus")
 
+    def lose_first_gpu(self) -> None:
+        (self._directory / "first_gpu.is_lost").touch()
+
     def calls(self) -> list[str]:
         log = self._directory / "calls"
         return log.read_text().split() if log.exists() else []
