@@ -6,8 +6,8 @@
 
 **Fix.** Under Open MPI with `MPI_THREAD_MULTIPLE`, `MPI_Waitany` and `MPI_Waitsome` repeat the library's test calls, which keep no such count. Open MPI 4's `MPI_Testany` drops the error of a persistent request, as a tester of this fix found, so ferry's plug-in passes that on.
 
-**Cost.** Several threads that wait so all poll, where one did. With sparse messages they used 0.7 to 0.8 cores, against 0.2 to 0.6. Drains of such ranks with `--method replay` took up to 13 s, against 6. On a shared core a waiter may sleep for up to 0.1 s
-after another thread has completed its generalised request (`mpi/waitany-sleeps-through-grequest`, expected to fail). Under Open MPI 4, `MPI_Testany` now reports such an error too.
+**Cost.** Several threads that wait so all poll, where one did. With sparse messages they used 0.7 to 0.8 cores, against 0.2 to 0.6. Drains of such ranks with `--method replay` took up to 13 s, against 6. On a shared core a waiter could sleep for up to 0.1 s
+after another thread had completed its generalised request, so `MPI_Grequest_complete` now wakes the threads that sleep (`mpi/waitany-sleeps-through-grequest`). Under Open MPI 4, `MPI_Testany` now reports such an error too.
 
 **Test.** `mpi/waitany-beside-thread`. It is a race, and failed 3 of 3 runs without the fix. `mpi/waitany-hides-truncation`.
 

@@ -235,6 +235,14 @@ void Endpoint::note_taken(Rank sender, std::size_t bytes) {
   call_unlogged([&] { engine_.note_taken(sender, bytes); });
 }
 
+void Endpoint::wake_waiters() {
+  call_unlogged([&] { engine_.wake_waiters(); });
+}
+
+void note_request_completed() {
+  if (getpid() == own_pid) Endpoint::instance().wake_waiters();
+}
+
 Result<> Endpoint::map_group_memory(std::uint64_t id, std::span<const Rank> members,
                                     MutableByteView place) {
   end_if_twin();

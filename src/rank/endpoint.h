@@ -119,6 +119,8 @@ class Endpoint {
   void note_kept(Rank sender, std::size_t bytes);
   void note_taken(Rank sender, std::size_t bytes);
 
+  void wake_waiters();
+
   // For GroupMemory. The first replaces the mapping at `place`, and waits until all `members` have
   // called it. The second must follow it, also after a failure.
   Result<> map_group_memory(std::uint64_t id, std::span<const Rank> members, MutableByteView place);
@@ -156,5 +158,8 @@ void note_wait_returned();
 // Around MPI_Test or the like. Between the two the thread does not sleep, however often MPI polls.
 void note_test_entered();
 void note_test_returned();
+
+// The program has completed a request by itself. A thread that polls for it must not sleep.
+void note_request_completed();
 
 }  // namespace ferry::rank

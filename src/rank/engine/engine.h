@@ -45,6 +45,8 @@ class Engine final : protocol::channel::Host {
   void note_kept(Rank sender, std::size_t bytes);
   void note_taken(Rank sender, std::size_t bytes);
 
+  void wake_waiters();
+
   // Waits until no peer needs anything from this rank.
   void linger();
 
@@ -175,6 +177,7 @@ class Engine final : protocol::channel::Host {
 
   protocol::WaitingClock waiting_clock_;
   Wakeup program_wakeup_{Wakeup::Sleeper::program};
+  std::uint32_t wake_ups_ = 0;  // calls of wake_waiters()
   unsigned calls_since_progress_ = 0;
   bool core_is_shared_ = false;
   static inline std::atomic<bool> buffers_long_messages_ = false;

@@ -200,7 +200,15 @@ void Engine::relieve_senders(Instant now, bool for_orders) {
   carry_out();
 }
 
+void Engine::wake_waiters() {
+  const Lock lock(mutex_);
+  ++wake_ups_;
+  program_wakeup_.wake();
+}
+
+// A thread may have looked at its request just before the last wake-up, and so looks again.
 void Engine::rest(Lock& lock) {
+  [[gnu::tls_model("initial-exec")]] static constinit thread_local std::uint32_t wake_ups_seen = 0;
   const Instant now = Clock::now();
   note_rest(now);
   follow_waits(now, /*program_is_away=*/false);
@@ -209,6 +217,8 @@ void Engine::rest(Lock& lock) {
   core_is_shared_ = backoff.shares_core();
   waiting_clock_.waited += backoff.take_idle_time();
   if (advice == PollBackoff::Advice::spin) return;
+  if (advice == PollBackoff::Advice::sleep && std::exchange(wake_ups_seen, wake_ups_) != wake_ups_)
+    return;
   if (advice == PollBackoff::Advice::sleep && mpi::mpich_has_talked_to_itself())
     return backoff.reset();
   if (advice == PollBackoff::Advice::yield || mpi::mpich_threads_may_compete()) {

@@ -51,6 +51,12 @@ void note_probe_entered() {
   note_test_entered();
 }
 
+void note_nothing() {}
+
+void note_generalized_request_completed() {
+  if (open_mpi_has_threads()) note_request_completed();
+}
+
 }  // namespace
 
 #define FERRY_WRAP_NAME(name, note_entry, note_return)                    \
@@ -98,6 +104,8 @@ FERRY_WRAP_WAIT_FOR_ANY(MPI_Waitany, "PMPI_Waitany", poll_for_any)
 FERRY_WRAP_WAIT_FOR_ANY(PMPI_Waitany, "PMPI_Waitany", poll_for_any)
 FERRY_WRAP_WAIT_FOR_ANY(MPI_Waitsome, "PMPI_Waitsome", poll_for_some)
 FERRY_WRAP_WAIT_FOR_ANY(PMPI_Waitsome, "PMPI_Waitsome", poll_for_some)
+
+FERRY_WRAP(MPI_Grequest_complete, note_nothing, note_generalized_request_completed)
 
 FERRY_WRAP(MPI_Test, note_test_entered, note_test_returned)
 FERRY_WRAP(MPI_Testall, note_test_entered, note_test_returned)

@@ -1,6 +1,6 @@
 # NO DRAIN: a C++ program's error handler throws, and the program catches that. CALL=put (default) or none.
 # Rule: the job does what it does under mpirun.
-mpicxx.openmpi -DOMPI_SKIP_MPICXX -O2 -o program ${UNWINDER:+-Wl,--no-as-needed -l:$UNWINDER} -xc++ - <<<'#include <mpi.h>
+mpicxx.openmpi -DOMPI_SKIP_MPICXX -O2 -o program ${MODULE:+-shared -fPIC} ${UNWINDER:+-Wl,--no-as-needed -l:$UNWINDER} -xc++ - <<<'#include <mpi.h>
 #include <cstdio>
 #include <stdexcept>
   void fail(MPI_Win*, int*, ...) { throw std::runtime_error("caught"); }
@@ -13,5 +13,8 @@ mpicxx.openmpi -DOMPI_SKIP_MPICXX -O2 -o program ${UNWINDER:+-Wl,--no-as-needed 
     catch (std::exception& error) { std::puts(error.what()); }
     MPI_Win_fence(0, window); MPI_Win_free(&window);
     return MPI_Finalize(); }' || fail "set-up: the program does not build"
+[[ -z ${MODULE:-} ]] || { mv program module.so && cc -w -o program -xc - <<<'#include <dlfcn.h>
+  int main(int count, char** words) { return ((int (*)())dlsym(dlopen("./module.so", RTLD_NOW), "main"))(count, words); }'; } ||
+  fail "set-up: the module's loader does not build"
 launch 2 -n 2 ./program "${CALL:-put}"
 must_be_right caught caught
