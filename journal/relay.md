@@ -49,7 +49,7 @@ We had expected the batching to decide. It works: with 6 ranks a node, the relay
 and the kernel cannot tell a rank that waits from one that computes. We suppose that with real-time priority it is woken for each rank's packets, and so batches little.
 
 Only a relay that never sleeps wins. It then shares a core with a rank for good, and its gain is against a queue that is far costlier than loopback, where direct links reach 31,000 to 39,000.
-Programs whose steps outlast its polling would get the second row. So halos stay direct since 8e584d18, and the last row is `FERRY_RELAY_HALOS`. **40,000 is missed either way.**
+Programs whose steps outlast its polling would get the second row. So halos stay direct since 8e584d18, and the last row was `FERRY_RELAY_HALOS`, which e99951c8 still has. [Bundles](bundles.md) then made it needless, and it was removed. **40,000 is missed either way.**
 A relay with a core of its own was not measured.
 
 ## Greetings: a wrong guess

@@ -1,13 +1,11 @@
 #include "link/relay.h"
 
 #include <pthread.h>
-#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
 #include "base/log.h"
 #include "base/thread_without_signals.h"
-#include "base/timeouts/relay.h"
 #include "link/packet_sink.h"
 
 namespace ferry::link {
@@ -119,10 +117,6 @@ void Relay::close_trunks() {
   });
 }
 
-void Relay::poll_between_packets() {
-  post([this] { polls_for_ = timeouts::relay_polling; });
-}
-
 void Relay::end_trunk(NodeId node, bool has_failed) {
   log_debug("relay: the trunk to node {} has {}", node, has_failed ? "failed" : "ended");
   const auto trunk = trunks_.extract(node);
@@ -139,7 +133,6 @@ bool Relay::watch(End& end, int operation) const {
 }
 
 void Relay::run() {
-  Instant polls_until;
   while (!is_stopping_) {
     const Instant now = Clock::now();
     switchboard_.tick(now);
@@ -148,9 +141,7 @@ void Relay::run() {
     is_busy |= write_ports();
     write_trunks();
     for (const NodeId node : switchboard_.take_wanted_trunks()) want_trunk_(node);
-    if (is_busy) polls_until = now + polls_for_;
-    if (!is_busy && now < polls_until) sched_yield();
-    await_events(now <= polls_until ? now : prepare_sleep(now));
+    await_events(is_busy ? now : prepare_sleep(now));
   }
 }
 

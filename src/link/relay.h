@@ -37,7 +37,6 @@ class Relay {
   void fail_trunk(NodeId node);
   void close_trunk(NodeId node);
   void close_trunks();
-  void poll_between_packets();
   void tell(std::function<void(Switchboard&)> news);
 
   std::size_t connections() const { return connections_; }
@@ -75,7 +74,6 @@ class Relay {
   std::map<Rank, End> ports_;
   std::map<NodeId, Trunk> trunks_;  // none is empty
   std::atomic<std::size_t> connections_ = 0;
-  Duration polls_for_{};  // after a packet, before the thread sleeps
   bool is_stopping_ = false;
 
   std::mutex mutex_;  // for tasks_

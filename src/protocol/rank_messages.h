@@ -64,9 +64,7 @@ struct Dial {
 };
 
 // Asks for a port of the node's relay. Flush cancels it.
-struct AskForRelay {
-  bool relays_halos = false;  // then the relay polls between its packets
-};
+struct AskForRelay {};
 
 // Every link is closed. The rank sends nothing more until Resume, so it can be frozen at any point.
 struct Flushed {

@@ -158,8 +158,7 @@ protocol::NodeReport Job::Parts::own_report() const {
 
 void Job::Parts::route(Rank rank, const protocol::FromRank& message) {
   if (const auto* dial = std::get_if<protocol::Dial>(&message)) link_broker.dial(rank, *dial);
-  if (const auto* ask = std::get_if<protocol::AskForRelay>(&message))
-    link_broker.relay().give_port(rank, *ask);
+  if (std::holds_alternative<protocol::AskForRelay>(message)) link_broker.relay().give_port(rank);
   if (const auto* rdma = std::get_if<protocol::RdmaState>(&message)) note_rdma(rank, *rdma);
   if (const auto* ask = std::get_if<protocol::FreezeQuestion>(&message))
     tell_of_freezes(rank, *ask);

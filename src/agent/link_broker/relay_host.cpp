@@ -63,12 +63,11 @@ Result<> RelayHost::start() {
 }
 
 // A rank that has been told to flush asks again when it resumes.
-void RelayHost::give_port(Rank rank, const protocol::AskForRelay& question) {
+void RelayHost::give_port(Rank rank) {
   const std::optional<protocol::RankReport> report = ranks_.find(rank);
   if (!report || report->exited || ranks_.awaits_resume(rank)) return;
   Result<Line> line = make_port(*report);
   if (!line) log_warning("rank {}: all its links will be direct: {}", rank, line.error().message);
-  if (line && question.relays_halos) relay_->poll_between_packets();
   const protocol::RelayAnswer answer{context_.self, ranks_on_node_};
   std::vector<Fd> descriptors = line ? descriptors_for_rank(std::move(*line)) : std::vector<Fd>();
   if (Fd boxes = share_boxes(report->program.number); boxes && !descriptors.empty())

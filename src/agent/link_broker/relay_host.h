@@ -23,7 +23,7 @@ class RelayHost {
   RelayHost(Context& context, Ranks& ranks, PathFinder& paths, Inboxes& inboxes);
   ~RelayHost();
 
-  void give_port(Rank rank, const protocol::AskForRelay& question);
+  void give_port(Rank rank);
   void on_rank_change(Rank rank);
 
   static bool is_for_trunk(const Call& call);

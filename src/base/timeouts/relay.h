@@ -13,9 +13,6 @@ constexpr Duration relayed_call_repeat = 1s;
 constexpr Duration relay_search = 1s;
 // How long after that all of them dial that peer themselves.
 constexpr Duration relay_search_failed = 10s;
-// How long a relay that carries halos polls after a packet. It must span a step's computing, since
-// waking on a full node takes most of a millisecond.
-constexpr Duration relay_polling = 1ms;
 // The limit for making a trunk. The ranks then dial directly, and so find out what is wrong.
 constexpr Duration trunk_answer = 8s;
 // How long links to a node are direct after its trunk has failed. It outlasts the three silent

@@ -15,28 +15,20 @@ constexpr std::size_t first_direct_links_of_node = 1024;
 // A new direct link costs about as much as this many detours through the relays, or one for each
 // rank that waits for the same agent.
 constexpr std::uint32_t points_for_change = 32;
-constexpr std::uint8_t changes_max = 9;
 
 // The relays take as long to copy this much as to pass on a lone message.
 constexpr std::size_t bytes_for_point = 16 * kibibyte;
 // A longer message saves less in system calls than its copies cost.
 constexpr std::size_t short_bytes_max = 2 * kibibyte;
 
-// One write for this many peers on a node repays the detour, if one thread can serve all ranks.
-constexpr std::ptrdiff_t peers_on_node_min = 6;
-constexpr std::uint32_t ranks_for_one_relay_max = 16;
 // A burst to this many peers is part of an all-to-all, whose direct links would be too many. Those
 // that exist are kept.
 constexpr std::size_t wide_burst_min = 40;
 
 }  // namespace
 
-Routes::Routes(Rank self, std::uint32_t size, bool relays_halos, std::pmr::memory_resource& memory)
-    : self_(self),
-      relays_halos_(relays_halos),
-      peers_(size, &memory),
-      burst_(&memory),
-      misrouted_(&memory) {}
+Routes::Routes(Rank self, std::uint32_t size, std::pmr::memory_resource& memory)
+    : self_(self), peers_(size, &memory), burst_(&memory), misrouted_(&memory) {}
 
 void Routes::arrive(NodeId node, std::uint32_t ranks_on_node) {
   node_ = node;
@@ -63,7 +55,6 @@ void Routes::choose(Rank peer, bool is_relayed) {
   Peer& known = peers_[peer];
   const Route route = is_relayed ? Route::relayed : Route::direct;
   if (route == known.route) return;
-  if (known.route == Route::relayed && known.changes < changes_max) ++known.changes;
   known.route = route;
   known.points = 0;
 }
@@ -85,39 +76,24 @@ void Routes::note_message(Rank peer, std::size_t bytes) {
 
 std::span<const Rank> Routes::end_burst() {
   misrouted_.clear();
-  const auto node_of = [this](Rank peer) { return peers_[peer].node; };
-  std::ranges::sort(burst_, {}, node_of);
-  for (auto next = burst_.begin(); next != burst_.end();) {
-    const NodeId node = node_of(*next);
-    const auto end = std::ranges::upper_bound(next, burst_.end(), node, {}, node_of);
-    const bool is_halo = relays_halos_ && ranks_on_node_ <= ranks_for_one_relay_max &&
-                         end - next >= peers_on_node_min;
-    for (; next != end; ++next) {
-      const Peer& known = peers_[*next];
-      const bool is_wide = known.route == Route::relayed && burst_.size() >= wide_burst_min;
-      judge(*next, (is_halo || is_wide) && node != node_ && !known.has_long_message);
-    }
-  }
+  for (const Rank peer : burst_) judge(peer, burst_.size() >= wide_burst_min);
   burst_.clear();
   return misrouted_;
 }
 
-void Routes::judge(Rank peer, bool gains_from_relay) {
+void Routes::judge(Rank peer, bool is_in_wide_burst) {
   Peer& known = peers_[peer];
+  const bool gains_from_relay = is_in_wide_burst && known.node != node_ && !known.has_long_message;
   known.is_in_burst = known.has_long_message = false;
-  const bool suits_route = gains_from_relay == (known.route == Route::relayed);
-  known.points = std::clamp(known.points + (suits_route ? -1 : 1), 0, UINT16_MAX);
+  if (known.route != Route::relayed) return;
+  known.points = std::clamp(known.points + (gains_from_relay ? -1 : 1), 0, UINT16_MAX);
   if (known.points >= points_needed(peer)) misrouted_.push_back(peer);
 }
 
-// The two ends of an exchange would otherwise both dial. Ends that disagree change ever more
-// rarely, and are on a direct link most of the time.
+// The two ends of an exchange would otherwise both dial.
 std::uint32_t Routes::points_needed(Rank peer) const {
-  const Peer& known = peers_[peer];
   const bool goes_first = (self_ < peer) == ((self_ + peer) % 2 == 0);
-  const std::uint32_t points = known.route == Route::relayed
-                                   ? std::max(points_for_change, ranks_on_node_)
-                                   : points_for_change << known.changes;
+  const std::uint32_t points = std::max(points_for_change, ranks_on_node_);
   return goes_first ? points : 3 * points / 2;
 }
 

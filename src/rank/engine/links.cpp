@@ -40,13 +40,6 @@ std::size_t choose_ring_bytes(std::size_t ring_links) {
                            2 * large_ring_bytes, limit.rlim_cur));
 }
 
-// This sends a step's short messages for one node in one write: 30,000 messages a second in the row
-// generator-1k, against 20,000. Off, since the relay then polls, and on a full node takes time from
-// one rank. Set it if steps are under a millisecond and packets are costly. See journal/relay.md.
-bool relays_halos() {
-  return std::getenv("FERRY_RELAY_HALOS") != nullptr;
-}
-
 // Leaves most of the numbers that select() can handle to the program, where the limit allows.
 Fd out_of_the_way(Fd socket) {
   if (socket.get() < FD_SETSIZE / 4 || socket.get() >= FD_SETSIZE) return socket;
@@ -124,7 +117,7 @@ Links::Links(protocol::channel::Channels& channels, Rank self, std::uint32_t siz
       offers_rdma_(size),
       by_peer_(size),
       bundles_(channels, batching_, self, size, memory),
-      routes_(self, size, relays_halos(), memory),
+      routes_(self, size, memory),
       relayed_(channels, routes_, size, memory),
       port_(relayed_, batching_, epoll_.get()) {
   FERRY_CHECK(epoll_);
@@ -145,7 +138,7 @@ void Links::arrive_on_node() {
   rdma_.arrive(rdma_is_required_);
   if (by_peer_.size() < protocol::relay::ranks_min || rdma_is_required_) return;
   port_.expect();
-  channels_.tell_agent(protocol::AskForRelay{routes_.relays_halos()});
+  channels_.tell_agent(protocol::AskForRelay{});
 }
 
 void Links::open_port(const protocol::RelayAnswer& answer, std::vector<Fd> descriptors) {
@@ -169,7 +162,7 @@ bool Links::relays(Rank peer, std::size_t direct_links) const {
 void Links::review_routes() {
   for (const Rank peer : routes_.end_burst()) {
     if (!port_.is_usable() || !channels_.may_replace_link(peer)) continue;
-    routes_.choose(peer, !relayed_.is_open(peer));
+    routes_.choose(peer, /*is_relayed=*/false);
     channels_.replace_link(peer);
   }
 }

@@ -58,22 +58,9 @@ def trunks(rng: Random) -> dict:
 
 
 @scenario
-def halos(rng: Random) -> dict:
-    """Links change between relayed and direct, while ranks move, agents pause and trunks are reset"""
-    return trunks(rng) | {
-        "active": 2,
-        "per_node": 7,
-        "pace": 2000,
-        "environment": _LOGGING_TRUNKS | {"FERRY_RELAY_HALOS": "1"},
-        "durations": [0.05, 0.3, 1, 6],
-        "actors": ["leaver", "pauser", *some(rng, "cutter", "resetter", "mover", "ambusher")],
-    }
-
-
-@scenario
 def leavers(rng: Random) -> dict:
     """Nodes with relayed links are drained and lose power, and nothing else delays the job"""
-    return rng.choice([trunks, halos])(rng) | {"ragged": False, "seconds": 15, "actors": ["leaver"]}
+    return trunks(rng) | {"ragged": False, "seconds": 15, "actors": ["leaver"]}
 
 
 @scenario

@@ -14,8 +14,7 @@ using channel::ReceiveTarget;
 constexpr std::uint32_t ranks = 4;
 
 struct Member final : channel::Host {
-  explicit Member(Rank rank)
-      : routes(rank, ranks, false, memory), channels(rank, ranks, *this, limits) {}
+  explicit Member(Rank rank) : routes(rank, ranks, memory), channels(rank, ranks, *this, limits) {}
 
   bool relays(Rank /*peer*/, std::size_t /*direct_links*/) const override { return true; }
   void call_by_relay(const Dial& dial) override { links.call(dial); }

@@ -12,10 +12,7 @@ class RoutesTest : public testing::Test {
  protected:
   static constexpr int never_changes = 1000;
 
-  explicit RoutesTest(bool relays_halos = true)
-      : routes(0, 200, relays_halos, *std::pmr::new_delete_resource()) {
-    routes.arrive(0, 10);
-  }
+  RoutesTest() : routes(0, 200, *std::pmr::new_delete_resource()) { routes.arrive(0, 10); }
 
   int bursts_until_change(Rank first, Rank count, bool is_relayed, std::size_t bytes = 100) {
     for (Rank peer = first; peer < first + count; ++peer)
@@ -30,12 +27,7 @@ class RoutesTest : public testing::Test {
   Routes routes;
 };
 
-class DefaultRoutesTest : public RoutesTest {
- protected:
-  DefaultRoutesTest() : RoutesTest(false) {}
-};
-
-TEST_F(DefaultRoutesTest, OnlyTheLinksOfAnAllToAllStayRelayedAndNoDirectOneChanges) {
+TEST_F(RoutesTest, OnlyTheLinksOfAnAllToAllStayRelayedAndNoDirectOneChanges) {
   EXPECT_EQ(bursts_until_change(10, 9, true), 32);
   EXPECT_EQ(bursts_until_change(20, 60, true), never_changes);
   EXPECT_EQ(bursts_until_change(100, 60, false), never_changes);
@@ -65,19 +57,10 @@ TEST_F(RoutesTest, LoneLongAndLocalMessagesGoDirect) {
   EXPECT_EQ(bursts_until_change(40, 10, false, 4 * kibibyte), never_changes);
 }
 
-TEST_F(RoutesTest, ShortMessagesToOneNodeAreRelayedUnlessNodesAreFull) {
-  EXPECT_EQ(bursts_until_change(10, 9, false), 32);
-  EXPECT_EQ(bursts_until_change(10, 9, true), never_changes);
+TEST_F(RoutesTest, OnAFullNodeALinkBecomesDirectLater) {
   routes.arrive(0, 128);
   EXPECT_EQ(bursts_until_change(10, 9, true), 128);
   EXPECT_EQ(bursts_until_change(100, 60, true), never_changes);
-}
-
-TEST_F(RoutesTest, ALinkThatWasMadeDirectReturnsEverLater) {
-  for (const int bursts : {32, 64, 128}) {
-    EXPECT_EQ(bursts_until_change(10, 9, false), bursts);
-    for (Rank peer = 10; peer < 19; ++peer) routes.choose(peer, true);
-  }
 }
 
 }  // namespace
