@@ -8,6 +8,6 @@
 
 **Cost.** That pair stays on TCP until one of them moves.
 
-**Test.** `messages/fabric-port-used-again`.
+**Test.** `messages/fabric-port-used-again`, and `test_a_new_endpoint_is_not_taken_for_the_dead_one_of_its_name`.
 
 **Found by.** An independent tester (a model).

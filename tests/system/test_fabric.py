@@ -65,6 +65,15 @@ def test_a_fault_of_the_fabric_costs_one_warning_and_no_message(ferry, fault):
     assert len(finish(trial)) == 1
 
 
+def test_a_new_endpoint_is_not_taken_for_the_dead_one_of_its_name(ferry):
+    (ferry.root / "fault").write_text("reuse")
+    trial = start(ferry, "strict", layout="-n 2 --local 3 --spares 1")
+    wait_for_ports(trial, "strict", "strict")
+    drain(trial, "local0")
+    trial.wait_for_progress()
+    assert finish(trial) == []
+
+
 def test_a_rank_takes_tcp_where_the_library_is_missing_and_the_fabric_again_where_it_is_not(ferry):
     library = ferry.root / "libfabric.so.1"
     library.symlink_to(LIBRARY)

@@ -14,7 +14,8 @@
 //
 // While the file that STRICT_FAULT names exists, its first word is a fault of every endpoint:
 // `drop` loses packets in silence, `refuse` takes no send, `reject` fails each call of fi_send(),
-// `fail` fails each send later, and `break` fails the queue.
+// `fail` fails each send later, and `break` fails the queue. With `reuse` each endpoint of a rank
+// has the same name, and a peer keeps to the endpoint that had it when it was inserted.
 #include <errno.h>
 #include <rdma/fi_cm.h>
 #include <rdma/fi_endpoint.h>
@@ -106,9 +107,22 @@ static ssize_t post_receive(struct fid_ep* ep, void* data, size_t bytes, void* d
   return receives[receive_count++] = checked(data, bytes, descriptor, from, context), 0;
 }
 
+static FILE* open_record(const char* rank, const char* mode) {
+  char path[4096];
+  snprintf(path, sizeof path, "%s.%s", getenv("STRICT_FAULT"), rank);
+  FILE* file = fopen(path, mode);
+  RULE(file);
+  return file;
+}
+
 static int get_name(fid_t ep, void* name, size_t* bytes) {
   RULE(*bytes >= NAME_BYTES);
-  return memcpy(name, own_name, *bytes = NAME_BYTES), 0;
+  memcpy(name, own_name, *bytes = NAME_BYTES);
+  if (!has_fault("reuse")) return 0;
+  strncpy(name, getenv("FERRY_RANK") ?: "agent", NAME_BYTES);
+  FILE* record = open_record(name, "we");
+  RULE(fwrite(own_name, NAME_BYTES, 1, record) == 1);
+  return fclose(record);
 }
 
 static ssize_t read_queue(struct fid_cq* queue, void* room, size_t count) {
@@ -148,7 +162,11 @@ static ssize_t read_error(struct fid_cq* queue, struct fi_cq_err_entry* entry, u
 static int insert(struct fid_av* av, const void* name, size_t count, fi_addr_t* number,
                   uint64_t flags, void* context) {
   RULE(count == 1 && peer_count < PEERS_MAX);
-  return memcpy(names[*number = peer_count++], name, NAME_BYTES), 1;
+  memcpy(names[*number = peer_count++], name, NAME_BYTES);
+  if (!has_fault("reuse")) return 1;
+  FILE* record = open_record(name, "re");
+  RULE(fread(names[*number], NAME_BYTES, 1, record) == 1);
+  return fclose(record), 1;
 }
 
 static int open_av(struct fid_domain* domain, struct fi_av_attr* wish, struct fid_av** av,
