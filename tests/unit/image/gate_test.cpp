@@ -2,7 +2,11 @@
 #include <seccomp.h>
 #include <sys/file.h>
 
+#include <thread>
+
 #include "base/own_call.h"
+#include "base/own_locks.h"
+#include "image/file_ids/guest_state.h"
 #include "image/gate/sharing.h"
 #include "image/rank_gate.h"
 #include "unit/image/moving.h"
@@ -144,6 +148,35 @@ os.open(f'/proc/self/fd/{file}', os.O_RDWR))");
   EXPECT_FALSE(is_holding(hosted));
   step(hosted);
   await_hold(hosted);
+}
+
+// The script takes and leaves the library's lock by hand, and makes no system call in between.
+TEST_F(ClosedGate, LetsNoSignalOvertakeOneThatWasPutOff) {
+  Hosted hosted = start_gated(fmt::format(R"(
+import signal
+reader, writer = os.pipe2(os.O_NONBLOCK); signal.set_wakeup_fd(writer); taken = []
+for number in signal.SIGUSR1, signal.SIGUSR2:
+    signal.signal(number, lambda *_: taken.append(1)); action = (ctypes.c_long * 19)()
+    libc.sigaction(number, None, action); action[1] = -1; libc.sigaction(number, action, None)
+ready()
+libc.mmap(ctypes.c_long({}), 1 << 20, 3, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+locks = (ctypes.c_uint32 * 2)(1, 0); address = ctypes.addressof(locks)
+os.write(1, b'%d\n%d\n' % (address, address - threading.get_ident()))
+while not locks[1]: pass
+locks[0] = 0
+while len(taken) < 2: pass
+print(*os.read(reader, 2)))",
+                                          guest_state_address));
+  const int pid = hosted.process->pid();
+  const RemoteMemory memory = must(RemoteMemory::open(pid));
+  const Address locks = std::stoull(hosted.read_line());
+  FileUsage usage{FileUsage::valid};
+  usage.own_locks = std::stoll(hosted.read_line());
+  must(memory.store(guest_state_address, usage));
+  kill(pid, SIGUSR1);
+  while (must(memory.load<OwnLocks>(locks)).count != 0) std::this_thread::sleep_for(1ms);
+  kill(pid, SIGUSR2);
+  EXPECT_EQ(hosted.read_line(), fmt::format("{} {}", SIGUSR1, SIGUSR2));
 }
 
 TEST_F(ClosedGate, IsTooSlowOnlyIfEveryRankKeepsYielding) {
