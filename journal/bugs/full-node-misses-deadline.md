@@ -7,6 +7,7 @@ Each fork copied the page tables under the lock that every fault needs, and made
 The estimate counted only bytes and local files.
 
 **Fix.** The child is made by `vfork`, which copies nothing. It already allocated nothing, and reported through a pipe. Since its parent sleeps until it ends, the child itself tells the watch for hangs which process to look at.
+The ranks also no longer take turns at it.
 A helper process or the rank's keeper could have made the mounts too, but either needs a protocol for the lists and the checks, and the keeper must not hang in a file system.
 
 These are CPU seconds during the freeze of the 192 ranks, by `perf`, on six cores that other work shared.

@@ -49,8 +49,10 @@ std::optional<local::PartedCopy> LocalCopy::parted() const {
 }
 
 Result<> LocalCopy::mount_for(int pid) {
-  const std::scoped_lock lock(mutex_);
-  return arrival_.mount_for(pid);
+  std::unique_lock lock(mutex_);
+  const auto mount = arrival_.mounter();
+  lock.unlock();
+  return mount(pid);
 }
 
 Result<LocalCopy::CopiedFiles> LocalCopy::copied_files() {

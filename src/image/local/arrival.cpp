@@ -406,10 +406,9 @@ Result<> Arrival::sync() {
   return {};
 }
 
-Result<> Arrival::mount_for(int pid) {
-  if (state_->upkeep) return state_->upkeep->mount_for(pid);
-  const std::optional<ClosedView> view = state_->closed_view();
-  return view ? view->close(pid) : Result<>();
+std::function<Result<>(int pid)> Arrival::mounter() const {
+  if (state_->upkeep) return std::bind_front(&ViewUpkeep::mount_for, state_->upkeep);
+  return [view = state_->closed_view()](int pid) { return view ? view->close(pid) : Result<>(); };
 }
 
 std::vector<std::string> Arrival::roots() const {

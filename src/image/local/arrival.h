@@ -18,7 +18,7 @@ class Arrival {
   explicit Arrival(Scope scope, std::function<std::uint64_t()> free_memory = {});
   ~Arrival();
 
-  // Called before a store's directory is made, with the paths at which mount_for() will show it.
+  // Called before a store's directory is made, with the paths at which mounter() will show it.
   using OnNewStore = std::function<void(std::string directory, std::vector<std::string> paths)>;
 
   // One pass. It checks the room first. After an error at either end, cancel the stream.
@@ -31,9 +31,9 @@ class Arrival {
   // After the last pass, and before the host says that it is ready. Earlier passes sync themselves.
   Result<> sync();
 
-  // After any pass, once for each rank: shows the copy at the old paths in the mount namespace of
-  // that process. Later passes change the copy in place.
-  Result<> mount_for(int pid);
+  // After any pass. The function shows the copy at the old paths in the mount namespace of a
+  // process. All ranks may call it at once, once each. Later passes change the copy in place.
+  std::function<Result<>(int pid)> mounter() const;
 
   // These ask no disk.
   std::vector<std::string> roots() const;  // empty if the hosts share every disk

@@ -56,7 +56,7 @@ class Store {
   bool can_do_without(const StoredRoot& root) const;
   bool is_still_empty(const StoredRoot& root) const;  // asks no disk
 
-  Result<> mount_for(int pid);  // as in Arrival, for a rank that comes back; see parted.h
+  Result<> mount_for(int pid);  // as Arrival::mounter(), for a rank that comes back; see parted.h
 
   // After the commit; returns at once. Until stop_watching(), a thread passes on stop files that
   // are made at the real paths, and looks out for damage, after which the job must stop.

@@ -26,8 +26,11 @@ ViewUpkeep::ViewUpkeep(const std::vector<Bind>& binds, const std::vector<StoredR
 }
 
 Result<> ViewUpkeep::mount_for(int pid) {
-  const std::scoped_lock lock(mutex_);
-  namespaces_[pid] = mount_namespace_of(pid);
+  const std::shared_lock lock(mutex_);
+  {
+    const std::scoped_lock adding(namespaces_mutex_);
+    namespaces_[pid] = mount_namespace_of(pid);
+  }
   if (closed_) FERRY_TRY(closed_->close(pid));
   std::vector<Bind> binds = binds_;
   for (const auto& [path, bind] : late_binds_) binds.push_back(bind);

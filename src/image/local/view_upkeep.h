@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <shared_mutex>
 
 #include "image/local/closed_view.h"
 #include "image/local/late_names.h"
@@ -31,7 +32,8 @@ class ViewUpkeep {
   std::vector<int> living_ranks() const;
 
   const std::vector<Bind> binds_;
-  mutable std::mutex mutex_;                // for `late_binds_` and `namespaces_`
+  mutable std::shared_mutex mutex_;         // for `late_binds_` and `namespaces_`
+  std::mutex namespaces_mutex_;             // among those who share `mutex_`
   std::map<std::string, Bind> late_binds_;  // of the names that have come since
   PinnedFiles pinned_;
   PinnedFiles open_files_;  // see ClosedView::others_files()
