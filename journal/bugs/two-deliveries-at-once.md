@@ -6,7 +6,7 @@
 
 **Fix.** An agent holds an abstract socket name for that root from the reading of the note until it has left its own. A lock on the root could be the user's, and one in `$FERRY_HOME` would depend on the file server.
 
-**Cost.** The second delivery waits for the first. Another user can take the name, so it waits for 60 s at most, and then goes on as it did before.
+**Cost.** The second delivery waits for the first. Another user can take the name, and then delays a delivery by 60 s. At first that limit held for the user's own deliveries too, so a long one still led to the conflict. The kernel now tells whose the name is, and the user's own is outwaited (`DeliveryTurn.OutwaitsAnyDeliveryOfTheSameUser`).
 
 **Test.** That case, which has since passed 16 times in 16 under the same load. It meets the race only by chance.
 

@@ -1,10 +1,7 @@
 #include "agent/home/inbox.h"
 
-#include <unistd.h>
-
-#include <thread>
-
 #include "agent/hold_point.h"
+#include "agent/home/delivery_turn.h"
 #include "agent/home/real_path_users.h"
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_log.h"
@@ -12,7 +9,6 @@
 #include "base/timeouts/home.h"
 #include "image/local/in_time.h"
 #include "image/local/paths.h"
-#include "net/unix_socket_owner.h"
 
 namespace ferry::agent::home {
 namespace {
@@ -77,17 +73,6 @@ StoreEntries stores_for_others(std::optional<JobId> job, const std::string& self
   return stores;
 }
 
-// Another user can take the name, so the wait has an end. A delivery out of turn keeps both
-// versions of a file, and says so.
-Fd take_turn_at(const std::string& node, const std::string& root) {
-  const std::string name =
-      fmt::format("ferry-delivery-{}-{:x}", getuid(), std::hash<std::string>()(node + root));
-  const Instant limit = Clock::now() + timeouts::delivery_turn;
-  for (;; std::this_thread::sleep_for(timeouts::delivery_turn_poll)) {
-    if (Fd turn = net::bind_abstract_name(name); turn || Clock::now() > limit) return turn;
-  }
-}
-
 Inbox::Address with_surroundings(Inbox::Address address, const std::string& self) {
   constexpr const char* subject = ".news";
   const std::string writer = address.tenure.serves_script ? "borrowed" : address.first_node;
@@ -113,7 +98,10 @@ Inbox::Address with_surroundings(Inbox::Address address, const std::string& self
   address.clashes_with_running_job = [job = address.job](const auto& root, const auto& files) {
     return clashes_with_running_job(root, files, job, EqualFile::is_no_clash);
   };
-  address.take_turn = std::bind_front(take_turn_at, self);
+  address.take_turn = [self](const std::string& root) {
+    return take_delivery_turn(self, root, timeouts::delivery_turn);
+  };
+  address.self = self;
   address.spent_prefix = spent_names_prefix(self);
   address.settled_prefix = record_path(address.job, self, ".settled");
   address.find_others_settled_prefixes = [own = address.job, self] {

@@ -43,7 +43,8 @@ constexpr Duration early_patience = 5s;
 constexpr Duration early_yield = 50ms;
 // How long a file waits that its first node has not taken. That node may be off for days.
 constexpr Duration early_retry = 5s;
-// How long a delivery to a successor waits for another job's, and between its looks.
+// How long a delivery to a successor waits for a turn that another user has taken, and between its
+// looks.
 constexpr Duration delivery_turn = 60s;
 constexpr Duration delivery_turn_poll = 20ms;
 
