@@ -17,6 +17,8 @@ None but the last was built, so the others have counts from reading and no timin
 | Keep a descriptor of each store, and use `/proc/self/fd/N` as its path | The same strings go into messages, records and mounts in other namespaces, so each of the 100 uses needs a decision. A store that was renamed or covered by a mount would count as intact, although no later `ferry recover` could find it |
 | **Walk the path at each use, and make the call on the last descriptor** | Chosen. It keeps no state, and the messages keep the real names. Each use costs an `openat` and a `statx` for each name |
 
+A store's descriptor [has since been added](bugs/colleague-renames-directory-on-spare.md) as the start of that walk, since a rename above a store ended its job.
+
 ## The rule
 
 A name is exposed if another user owns its directory, or may write there and no sticky bit protects the name. All that lies below an exposed name is exposed too, since a whole directory can be renamed into place with its links.

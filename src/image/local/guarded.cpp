@@ -6,6 +6,8 @@
 #include <unistd.h>
 
 #include <deque>
+#include <map>
+#include <mutex>
 #include <ranges>
 
 #include "base/text.h"
@@ -49,15 +51,48 @@ std::optional<Reached> reach_name(int directory, const std::string& name) {
   return std::nullopt;
 }
 
+// It is never destroyed, since detached threads may use it until the process ends.
+class HeldDirectories {
+ public:
+  struct Way {
+    std::shared_ptr<const Fd> place;
+    std::string top;
+  };
+
+  static HeldDirectories& all() {
+    static auto& table = *new HeldDirectories;
+    return table;
+  }
+
+  void add(const std::string& path, const std::shared_ptr<const Fd>& place) {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(places_, [](const auto& each) { return each.second.expired(); });
+    places_[path] = place;
+  }
+
+  std::optional<Way> find(const std::string& path) {
+    if (path.find(store_prefix) == path.npos) return std::nullopt;
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [top, weak] : places_) {
+      if (!is_within(path, top)) continue;
+      if (auto place = weak.lock()) return Way{std::move(place), top};
+    }
+    return std::nullopt;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<const Fd>> places_;
+};
+
 class GuardedWalk {
  public:
   GuardedWalk(std::string path, std::optional<mode_t> missing_mode)
       : path_(std::move(path)), missing_mode_(missing_mode) {}
 
   Result<GuardedDirectory> run() {
-    FERRY_TRY(go_on_at("/"));
-    FERRY_TRY(path_.starts_with('/') ? Result<>() : go_on_at("."));
-    take_up(path_);
+    const auto held = HeldDirectories::all().find(path_);
+    FERRY_TRY(held ? begin_in(*held) : begin_at_top());
     while (!names_.empty()) {
       const std::string name = std::move(names_.front());
       names_.pop_front();
@@ -67,6 +102,21 @@ class GuardedWalk {
   }
 
  private:
+  Result<> begin_at_top() {
+    take_up(path_);
+    FERRY_TRY(go_on_at("/"));
+    return path_.starts_with('/') ? Result<>() : go_on_at(".");
+  }
+
+  Result<> begin_in(const HeldDirectories::Way& held) {
+    std::optional<Reached> reached = reach_name(held.place->get(), ".");
+    if (!reached) return fail_errno("cannot open {}", path_);
+    here_ = std::move(*reached);
+    is_exposed_ = true;
+    take_up(path_.substr(held.top.size()));
+    return check_store(last_name_of(held.top), here_);
+  }
+
   Result<> go_on_at(const char* start) {
     std::optional<Reached> reached = reach_name(AT_FDCWD, start);
     if (!reached) return fail_errno("cannot open {}", path_);
@@ -147,6 +197,19 @@ Result<GuardedDirectory> reach_guarded(const std::string& path,
   Result<GuardedDirectory> reached = GuardedWalk(path, missing_mode).run();
   if (!reached) errno = reached.error().error_number;
   return reached;
+}
+
+Result<HeldDirectory> hold_directory(const std::string& path) {
+  GuardedDirectory reached = FERRY_TRY(reach_guarded(path));
+  if (!reached.is_exposed) return HeldDirectory();
+  const auto place = std::make_shared<const Fd>(std::move(reached.place));
+  HeldDirectories::all().add(path, place);
+  return place;
+}
+
+std::string held_path(const std::string& path) {
+  const auto held = HeldDirectories::all().find(path);
+  return held ? path_to(held->place->get()) + "/." + path.substr(held->top.size()) : path;
 }
 
 Result<Fd> open_guarded(const std::string& path, int flags, mode_t mode) {

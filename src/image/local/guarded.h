@@ -8,6 +8,7 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "base/fd.h"
@@ -23,6 +24,12 @@ struct GuardedDirectory {
 // With `missing_mode`, it makes the directories that are missing.
 Result<GuardedDirectory> reach_guarded(const std::string& path,
                                        std::optional<mode_t> missing_mode = {});
+
+// While one of these lives, the paths at and below an exposed store lead into that very directory
+// in this process, whatever others rename above it.
+using HeldDirectory = std::shared_ptr<const void>;
+Result<HeldDirectory> hold_directory(const std::string& path);
+std::string held_path(const std::string& path);  // the same file, for a call that is not guarded
 
 // As open_file() and read_file(). The last name is no symbolic link, unless it is a directory's.
 Result<Fd> open_guarded(const std::string& path, int flags, mode_t mode = 0600);

@@ -107,6 +107,7 @@ Result<std::shared_ptr<Store>> take_store(const std::string& directory) {
   Result<Fd> lock = lock_store(directory);
   if (is_absent(directory)) return nullptr;
   held[0].locks.push_back(FERRY_TRY(std::move(lock)));
+  held[0].place = FERRY_TRY(hold_directory(directory));
   Result<StoredRoot> root = read_stored_root(directory);
   if (is_missing(root) && is_unfinished(directory)) {
     FERRY_TRY(remove_stored_root({directory}));
@@ -136,7 +137,7 @@ Result<> check_intact(const StoredRoot& root, Decoys decoys) {
   const std::optional<std::string> decoy = find_taken_decoy(root);
   if (decoy && decoys == Decoys::count) names.push_back(decoy->c_str());
   for (const char* name : names) {
-    if (status_at(AT_FDCWD, root.file(name))) continue;
+    if (status_at(AT_FDCWD, held_path(root.file(name)))) continue;
     if (errno == ENOMEM) return fail_transient("too little memory to look at {}", root.file(name));
     return fail(
         "the job's copy of {} is damaged, so its files may be incomplete: {}: {}; keep cleaners "
@@ -155,12 +156,15 @@ Result<> remove_stored_root(const StoredRoot& root) {
   chmod_guarded(root.directory, S_IRWXU);
   FERRY_TRY(give_back(root));
   if (rename_guarded(root.file("record"), root.file(unfinished_mark)))
-    FERRY_TRY(sync_file(root.directory, root.directory));
+    FERRY_TRY(sync_file(held_path(root.directory), root.directory));
   leave_credentials(root);
-  const Fd above = open_guarded(directory_of(root.directory), O_PATH | O_DIRECTORY).value_or(Fd());
+  const Fd above =
+      store ? Fd(openat(store->place.get(), "..", O_PATH | O_DIRECTORY | O_CLOEXEC))
+            : open_guarded(directory_of(root.directory), O_PATH | O_DIRECTORY).value_or(Fd());
   const std::string name = last_name_of(root.directory);
   if (store) FERRY_TRY(remove_tree(store->place.get(), "tree"));
-  if (above) FERRY_TRY(remove_tree(above.get(), name));
+  // A last look for early copies may just have been making a decoy.
+  if (above && !remove_tree(above.get(), name)) FERRY_TRY(remove_tree(above.get(), name));
   FERRY_TRY(sync_files({root.directory}));  // or a loss of power would bring it back
   for (const std::string& path : root.record.made_directories) unlink_guarded(path, AT_REMOVEDIR);
   return {};

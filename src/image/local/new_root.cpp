@@ -75,6 +75,7 @@ Result<> NewRoot::create() {
   held_.locks.push_back(std::move(*made));
   directory_ = held_.locks.back().get();
   if (fchmod(directory_, S_IRWXU) != 0) return refuse_root(root, errno);
+  held_.place = FERRY_TRY(hold_directory(directory));
   FERRY_TRY(make_files());
   receiver_ = FERRY_TRY(TreeReceiver::create(directory, stored().top()));
   if (flock(directory_, LOCK_EX) == 0 && fchmod(directory_, S_IWUSR | S_IXUSR) == 0) return {};
@@ -156,7 +157,7 @@ Result<> NewRoot::activate() {
 
 HeldRoot NewRoot::hand_over() {
   must_remove_ = false;
-  return {held_.stored, std::move(held_.locks)};
+  return {held_.stored, std::move(held_.locks), std::move(held_.place)};
 }
 
 }  // namespace ferry::image::local

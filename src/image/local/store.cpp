@@ -19,6 +19,7 @@ Store::Store(std::vector<HeldRoot> roots, std::vector<std::string> working_direc
   for (HeldRoot& root : roots) {
     roots_.push_back(std::move(root.stored));
     std::ranges::move(root.locks, std::back_inserter(locks_));
+    places_.push_back(std::move(root.place));
   }
 }
 

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "image/local/disks.h"
+#include "image/local/guarded.h"
 #include "image/local/record.h"
 #include "image/local/scope.h"
 
@@ -23,6 +24,7 @@ class StoreWatch;
 struct HeldRoot {
   StoredRoot stored;
   std::vector<Fd> locks;
+  HeldDirectory place;
 };
 
 // What tells which of this host's files outside the store differ from those that the ranks knew.
@@ -71,6 +73,7 @@ class Store {
  private:
   std::vector<StoredRoot> roots_;
   std::vector<Fd> locks_;
+  std::vector<HeldDirectory> places_;
   std::vector<std::string> working_directories_;
   std::shared_ptr<const EmptyCopies> empty_;  // null if nobody has watched
   std::optional<LeftHost> left_host_;
