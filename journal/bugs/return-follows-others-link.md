@@ -22,6 +22,6 @@ A search for the same mistake found three more, of which the first was then show
 
 **Found by.** An independent tester (a model), and the rest by reading.
 
-## What is left
+## The privileged keeper
 
-The privileged keeper mounts a store by its path, and does not compare identities. So there, another user who wins a race of milliseconds can show the arriving ranks a directory of her choice in place of their files. This has no test.
+The privileged keeper mounted a store by its path, with no comparison. [That is mended too](keeper-mounts-store-by-path.md).

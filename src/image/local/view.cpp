@@ -1,6 +1,7 @@
 #include "image/local/view.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/statvfs.h>
@@ -181,6 +182,27 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
   return {};
 }
 
+// The broker takes only paths, so its work is checked before any rank runs. Only a bind can have
+// made a part of a store the top of a mount.
+Result<> check_attached(int pid, const Bind& bind, FileId expected, std::set<std::uint64_t>& seen) {
+  const Fd top = FERRY_TRY(open_file(proc_path(pid, "root"), O_PATH | O_DIRECTORY));
+  const open_how how{.flags = O_PATH | O_CLOEXEC | (bind.covers_link ? O_NOFOLLOW : 0U),
+                     .resolve = RESOLVE_IN_ROOT | RESOLVE_NO_MAGICLINKS};
+  Fd place;
+  do {  // a rename anywhere on the host fails the lookup of a link with ".."
+    place.reset(
+        static_cast<int>(syscall(SYS_openat2, top.get(), bind.to.c_str(), &how, sizeof how)));
+  } while (!place && errno == EAGAIN);
+  struct statx shown{};
+  if (!place || statx(place.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_MNT_ID, &shown) != 0)
+    return fail_errno("cannot mount {} at the destination", bind.to);
+  if (id_of(shown) == expected && (shown.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 &&
+      seen.insert(shown.stx_mnt_id).second)
+    return {};
+  return fail("cannot mount {} at the destination: another user has replaced {}", bind.to,
+              bind.from);
+}
+
 // As make_binds(), under ferry-privileged-keeper.
 Result<> ask_for_binds(int pid, const keeper::BrokerLine& broker, const std::vector<Bind>& binds) {
   using enum keeper::BrokerCall;
@@ -192,6 +214,8 @@ Result<> ask_for_binds(int pid, const keeper::BrokerLine& broker, const std::vec
       return tl::unexpected(done.error());
     return done.has_value();
   };
+  const std::vector<BindSource> sources = FERRY_TRY(find_sources(binds));
+  std::set<std::uint64_t> checked_mounts;
   std::vector<const Bind*> left;
   for (const Bind& bind : binds) {
     const auto call = bind.is_read_only        ? copy_read_only
@@ -205,6 +229,9 @@ Result<> ask_for_binds(int pid, const keeper::BrokerLine& broker, const std::vec
                       : bind->covers_link ? attach_on_link
                                           : attach;
     FERRY_TRY(ask(call, *bind, bind->to));
+    const std::optional<FileId>& expected = sources[bind - binds.data()].expected;
+    if (expected && bind->to != "/")  // no process sees a mount on its root
+      FERRY_TRY(check_attached(pid, *bind, *expected, checked_mounts));
   }
   return {};
 }
