@@ -2,10 +2,12 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <list>
 
+#include "base/hang_watch.h"
 #include "base/thread_without_signals.h"
 #include "base/timeouts/file_systems.h"
 #include "base/timeouts/image.h"
@@ -30,6 +32,8 @@ class StoreWatch::Watcher {
         on_damage_(std::move(on_damage)) {}
 
   void run() {
+    thread_id_ = gettid();
+    thread_id_.notify_all();
     RemovalWatch removals(roots_);
     std::list<StopFiles> stop_files;
     for (const StoredRoot& root : roots_) {
@@ -67,6 +71,11 @@ class StoreWatch::Watcher {
     on_damage_ = {};
   }
 
+  int thread_id() const {
+    thread_id_.wait(0);
+    return thread_id_;
+  }
+
  private:
   // After an event about a name it rests, so that a busy /tmp wakes it only a few times a second.
   void wait() {
@@ -100,6 +109,7 @@ class StoreWatch::Watcher {
   Fd events_{inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
   Fd wake_{eventfd(0, EFD_CLOEXEC)};
   bool rests_ = false;
+  std::atomic<int> thread_id_ = 0;
   std::atomic<bool> is_ending_ = false;
   std::atomic<bool> must_review_ = false;
 };
@@ -118,7 +128,9 @@ StoreWatch::~StoreWatch() {
   thread_.detach();
 }
 
+// The thread may hang in the store's disk.
 void StoreWatch::stop() {
+  const WatchedThread watched(watcher_->thread_id());
   watcher_->end(true);
   thread_.join();
 }
