@@ -147,7 +147,10 @@ void name_heirs(const Record& record, CallSetting& setting) {
   if (record.job == 0) return;
   protocol::JobSpec spec{.nodes = record.nodes};
   spec.agents = record.agents;
-  spec.first_nodes = nodes_with_own_place(spec);
+  spec.first_nodes =
+      record.agents.launcher == Launcher::slurm ? nodes_with_own_place(spec) : record.first_nodes;
+  for (const NodeId node : record.first_nodes)
+    setting.question.own_places.push_back(record.nodes[node].name);
   name_possible_heirs(spec, setting.unstarted, setting.question);
 }
 

@@ -38,6 +38,7 @@ void add_clash(const std::string& root, const Clash& clash, Summary& summary) {
   using enum Conflict::Kind;
   Conflict::Kind kind = clash.job_has_name ? node_beside : job_beside;
   if (clash.is_renamed) kind = renamed;
+  if (clash.is_old_link) kind = link_is_behind;
   if (clash.other_path.empty()) kind = not_removed;
   summary.conflicts.push_back({kind, root + "/" + clash.path, root + "/" + clash.other_path});
 }

@@ -11,7 +11,6 @@
 #include "agent/home/traces.h"
 #include "base/log.h"
 #include "image/files/sync.h"
-#include "image/home/heirs.h"
 #include "image/local/in_time.h"
 #include "image/local/older_files.h"
 
@@ -70,7 +69,7 @@ void note_only_versions(StoreLog& log, const Parcel& parcel) {
 void sync_changes(const Parcel& parcel) {
   std::set<std::string> trees;
   for (const image::home::SurveyedRoot& root : parcel) {
-    if (root.has_changes) trees.insert(root.stored.tree());
+    if (root.has_changes) trees.insert(local::held_path(root.stored.tree()));
   }
   if (const auto synced = image::sync_mount_points(trees); !synced)
     log_warning("files: {}", synced.error().message);
@@ -474,9 +473,10 @@ void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Rec
   image::home::Tenure tenure = tenure_of_(job);
   if (kind != Kind::returned) {
     const bool is_heir = round.gather.is_heir(round.self);
-    tenure = {.site = Site::foreign,
-              .has_own_place = tenure.has_own_place && !is_heir,
-              .is_heir = is_heir};
+    const bool has_own_place =
+        tenure.has_own_place || std::ranges::count(round.gather.own_places, round.self) > 0;
+    tenure = {
+        .site = Site::foreign, .has_own_place = has_own_place && !is_heir, .is_heir = is_heir};
   }
   if (tenure.work_directories.empty()) tenure.work_directories = round.gather.directories;
   tenure.allocation_began = round.gather.allocation_began;
@@ -578,10 +578,11 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
   if (stays && receipt == Receipt::lasting) receipt = Receipt::at_risk;
   if (stays && kind == Kind::returned)
     worker().run([parcel = item.parcel, summary] { save_whereabouts(*parcel, *summary); });
+  const auto told = std::make_shared<Summary>(*summary);
   if (kind == Kind::returned && !stays && !summary->has_other_in_place &&
       summary->unproven_roots.empty()) {
-    worker().run([parcel = item.parcel, prefix = spent_names_prefix(round.self)] {
-      for (const auto& root : *parcel) image::home::note_spent_names(prefix, root);
+    worker().run([parcel = item.parcel, self = round.self, told] {
+      for (const auto& root : *parcel) end_stand_in(root, self, *told);
     });
   }
   if (summary->needs_store) note_only_versions(*item.log, *item.parcel);
@@ -603,13 +604,13 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
     hold_back(root, *item.log, roots, item.parcel);
   worker().run([log = item.log, store = item.store, roots, parcel = item.parcel,
                 receipt] { return act_on_receipt(*log, *store, roots, *parcel, receipt); },
-               [this, &item, kind, receipt, summary = *summary](const Result<>& done) {
+               [this, &item, kind, receipt, told](const Result<>& done) {
                  if (!done) log_warning("files: a store is left: {}", done.error().message);
                  const bool stays_owed = stage_after(receipt) == StoreStage::settled;
                  item.outcome.kind = kind;
                  if (!stays_owed) add_lost_files(item);
                  item = {item.outcome, item.roots};
-                 item.outcome.summary = summary;
+                 item.outcome.summary = *told;
                  item.outcome.keeps_store = stays_owed;
                  take_next();
                });

@@ -1,9 +1,13 @@
 #include "agent/home/receipts.h"
 
 #include "agent/hold_point.h"
+#include "agent/home/real_path_users.h"
+#include "agent/home/returns_directory.h"
 #include "agent/home/store_links.h"
 #include "agent/home/store_notes.h"
 #include "base/timeouts/home.h"
+#include "image/home/heirs.h"
+#include "image/home/interim_names.h"
 #include "image/home/store_marks.h"
 #include "image/local/changes.h"
 #include "image/local/paths.h"
@@ -55,6 +59,23 @@ Result<> act_on_receipt(StoreLog& log, const local::Store& store,
   }
   FERRY_TRY(discard(log, store, roots));
   return marked;
+}
+
+void end_stand_in(const image::home::SurveyedRoot& root, const std::string& self,
+                  protocol::home::Summary& summary) {
+  if (!root.is_settled) return;
+  const local::Record& record = root.stored.record;
+  const local::FileStates interim = image::home::read_interim_names(root.stored);
+  if (!interim.empty() &&
+      !clashes_with_running_job(record.root, interim, record.job, EqualFile::clashes)) {
+    const std::vector<std::string> paths = image::home::give_interim_names_back(root.stored);
+    if (!paths.empty()) {
+      ++summary.conflict_count;
+      summary.conflicts.push_back(
+          {protocol::home::Conflict::Kind::given_back, paths.front(), self});
+    }
+  }
+  image::home::note_spent_names(spent_names_prefix(self), root);
 }
 
 void note_unchanged_roots(StoreLog& log, const Parcel& parcel) {

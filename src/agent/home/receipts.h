@@ -3,6 +3,7 @@
 
 #include "agent/home/store_log.h"
 #include "image/home/parcel.h"
+#include "protocol/home/messages.h"
 #include "protocol/home/store_life.h"
 
 namespace ferry::agent::home {
@@ -27,5 +28,9 @@ void note_empty_roots(StoreLog& log, const std::vector<image::local::StoredRoot>
 
 // After a try that has failed. If `is_left_alone`, no lock will keep cleaners out.
 void prepare_to_wait(const image::home::Parcel& parcel, bool is_left_alone);
+
+// For a root that has gone home, if its files had got their names on this node before that.
+void end_stand_in(const image::home::SurveyedRoot& root, const std::string& self,
+                  protocol::home::Summary& summary);
 
 }  // namespace ferry::agent::home

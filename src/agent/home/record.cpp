@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "agent/contact.h"
 #include "agent/former_machines.h"
@@ -69,6 +70,7 @@ std::vector<std::string> directories_of(const protocol::JobSpec& spec) {
 }
 
 Record record_of(const protocol::JobSpec& spec) {
+  const std::set first_nodes(spec.first_nodes.begin(), spec.first_nodes.end());
   return {spec.id,
           spec.name,
           spec.nodes,
@@ -76,7 +78,8 @@ Record record_of(const protocol::JobSpec& spec) {
           {},
           directories_of(spec),
           spec.auto_drain_config.health_command,
-          spec.parts.empty() ? "" : spec.parts.front().working_directory};
+          spec.parts.empty() ? "" : spec.parts.front().working_directory,
+          {first_nodes.begin(), first_nodes.end()}};
 }
 
 bool is_rerun(const protocol::JobSpec& spec, const Record& record) {
@@ -108,7 +111,8 @@ std::string to_text(const Record& record) {
                   {"holders", record.holders},
                   {"directories", record.directories},
                   {"health_command", record.health_command},
-                  {"working_directory", record.working_directory}});
+                  {"working_directory", record.working_directory},
+                  {"first_nodes", record.first_nodes}});
 }
 
 Result<Record> parse_record(std::string_view text) try {
@@ -130,7 +134,8 @@ Result<Record> parse_record(std::string_view text) try {
                 .holders = json.at("holders"),
                 .directories = json.at("directories"),
                 .health_command = json.value("health_command", ""),
-                .working_directory = json.value("working_directory", "")};
+                .working_directory = json.value("working_directory", ""),
+                .first_nodes = json.value("first_nodes", std::vector<NodeId>())};
   for (const Json& node : json.at("nodes")) {
     const auto port = parse_number<std::uint16_t>(node.at("port").dump());
     if (!port) return fail("a node's port is out of range");
@@ -139,7 +144,9 @@ Result<Record> parse_record(std::string_view text) try {
                             .user = node.at("user")});
     if (node.contains("former")) node.at("former").get_to(record.nodes.back().former);
   }
-  if (std::ranges::any_of(record.holders, [&](NodeId node) { return node >= record.nodes.size(); }))
+  const auto is_unknown = [&](NodeId node) { return node >= record.nodes.size(); };
+  if (std::ranges::any_of(record.holders, is_unknown) ||
+      std::ranges::any_of(record.first_nodes, is_unknown))
     return fail("it names a node that the job does not have");
   return record;
 } catch (const Json::exception& error) {

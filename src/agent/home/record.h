@@ -22,7 +22,8 @@ struct Record {
   std::vector<NodeId> holders;           // with stores that no log lists, as ferry 0.2 left them
   std::vector<std::string> directories;  // where to search, beside the usual roots
   std::string health_command;
-  std::string working_directory;  // in which that runs
+  std::string working_directory;    // in which that runs
+  std::vector<NodeId> first_nodes;  // each once; empty in the records of 0.4 and earlier releases
 };
 
 constexpr const char* record_extension = ".json";

@@ -100,11 +100,15 @@ void find_leftovers(const Recipient::Address& address, const std::string& root,
                     Circumstances& circumstances) {
   if (circumstances.is_heir && !address.spent_prefix.empty())
     circumstances.spent_names = load_history(history_path(address.spent_prefix, "", root)).named;
-  if (!circumstances.is_successor || !address.tenure.seals.contains(root)) return;
-  const auto early_list = local::status_at(
-      AT_FDCWD, local::early_list_path(root, local::seal_id(address.job, address.first_node)));
-  circumstances.former_place_ended = std::max(address.tenure.seals.at(root).renewed,
-                                              early_list ? early_list->times.changed : Duration());
+  if (!circumstances.is_heir) return;
+  const local::MarkId id = local::seal_id(address.job, address.self);
+  const std::optional<local::Seal> seal = address.tenure.seals.contains(root)
+                                              ? address.tenure.seals.at(root)
+                                              : local::read_seal(root, id);
+  if (!seal) return;
+  const auto early_list = local::status_at(AT_FDCWD, local::early_list_path(root, id));
+  circumstances.former_place_ended =
+      std::max(seal->renewed, early_list ? early_list->times.changed : Duration());
 }
 
 void note_spent_names(const std::string& prefix, const SurveyedRoot& root) {

@@ -6,6 +6,7 @@
 #include "image/home/early_copies.h"
 #include "image/home/heirs.h"
 #include "image/home/history_file.h"
+#include "image/home/interim_names.h"
 #include "image/home/later_stores.h"
 #include "image/home/neighbours.h"
 #include "image/home/news.h"
@@ -322,8 +323,10 @@ Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& p
     const Fd lock = FERRY_TRY(local::lock_ledger(root.stored));
     Versions versions = root.versions;
     versions.ledger.merge(FERRY_TRY(local::read_ledger(root.stored)));  // a neighbour's news
-    plans[root.stored.record.root] = FERRY_TRY(update_with_history(
+    const Plan& plan = plans[root.stored.record.root] = FERRY_TRY(update_with_history(
         address, root.stored.record, versions, {fetch, false, at_point_, address.keeps_store}));
+    if (address.tenure.has_own_place && address.keeps_store)
+      note_interim_names(root.stored, versions, plan);
   }
   return plans;
 }
@@ -356,7 +359,7 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   Circumstances circumstances{address.tenure.site,
                               address.tenure.ranks_left,
                               record.started,
-                              fmt::format("ferry-{:08x}", address.job >> 32),
+                              tag_of(address.job),
                               history,
                               is_successor ? FileStates() : own_output};
   circumstances.is_successor = is_successor;

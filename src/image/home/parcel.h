@@ -50,6 +50,7 @@ class Recipient {
     std::string spent_prefix;  // see heirs.h
     // Blocks. No other job delivers that root to this successor while the result is open.
     std::function<Fd(const std::string& root)> take_turn;
+    std::string self;          // this node's name
     bool keeps_store = false;  // for a silent first node, after take() has given the names here
   };
   using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable

@@ -44,6 +44,10 @@ std::set<std::uint64_t> linked_inodes_of(const FileStates& files) {
   return linked;
 }
 
+std::string tag_of(std::uint64_t job) {
+  return fmt::format("ferry-{:08x}", job >> 32);
+}
+
 bool stays_below_root(const std::string& path) {
   const auto names = split(path, "/");
   return !names.empty() && path.front() != '/' && std::ranges::count(names, "..") == 0;

@@ -89,7 +89,7 @@ struct Circumstances {
   FileStates restored_by_others;  // what other jobs have brought back as it had left
   local::Seal seal;               // the root's, if it has one
   bool has_own_place = false;     // see Tenure
-  Duration former_place_ended{};  // a successor got the files of another place until then
+  Duration former_place_ended{};  // an heir got the files of another place until then
   FileStates spent_names;         // see heirs.h
 };
 
@@ -135,6 +135,7 @@ struct Clash {
   bool is_renamed = false;    // somebody on the node has given it the other path
   bool is_input = false;      // the job has only carried its version to a foreign node
   bool is_tie = false;        // nothing shows whether the node's file should have its name
+  bool is_old_link = false;   // the script's, to an early copy of the other path; see early_links.h
 };
 
 struct Plan {
@@ -148,6 +149,8 @@ struct Plan {
 };
 
 std::set<std::uint64_t> linked_inodes_of(const FileStates& files);  // those with several names
+
+std::string tag_of(std::uint64_t job);  // see Circumstances
 
 bool stays_below_root(const std::string& path);
 

@@ -46,6 +46,8 @@ struct Conflict {
     restored,  // among the missing files that are back, and may have been removed on purpose
     left_in_store,  // among those for which the node has no room, or the user no right there
     disk_fails,     // that of this root, in which nothing is outdated; `other_path` says how
+    given_back,     // among the names that the files had had on their holder, which is `other_path`
+    link_is_behind,  // a link to an early copy of `other_path`, which lacks the job's later write
   };
   Kind kind = Kind::job_beside;
   std::string path;
@@ -209,6 +211,7 @@ struct Gather {
   std::string outdated_root;       // if it is to set those aside, with the job's early copies there
   HealthCheck health_check;
   Look look;
+  std::vector<std::string> own_places;  // nodes on which ranks began, for an agent that cannot know
 
   bool covers(JobId other) const {
     return job ? other == *job : std::ranges::count(running_jobs, other) == 0;

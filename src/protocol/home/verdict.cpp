@@ -43,6 +43,16 @@ std::string describe(const Conflict& conflict, const std::string& node) {
           "that disk works again, or `ferry recover --gone {0}` to give the files their names "
           "where they are",
           node, conflict.path, conflict.other_path);
+    case Conflict::Kind::given_back:
+      return fmt::format(
+          "{0} has its files back, so their duplicates on {1} have given up names such as {2}, and "
+          "{1}'s own files have them again; you may remove the duplicates, which end in .ferry-ID",
+          node, conflict.other_path, conflict.path);
+    case Conflict::Kind::link_is_behind:
+      return fmt::format(
+          "{} on {} is a link to an earlier version of {}, and lacks what the job has written to "
+          "that file since",
+          conflict.path, node, conflict.other_path);
     case Conflict::Kind::not_removed:
       break;
   }
