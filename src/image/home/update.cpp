@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/codec.h"
+#include "base/log.h"
 #include "image/files/file.h"
 #include "image/files/sync.h"
 #include "image/home/apply.h"
@@ -44,12 +45,11 @@ bool has_all_names(const Plan& plan, const RealFiles& real) {
   });
 }
 
-// A rewrite in place is not all or nothing. This file lists those that a return is about to make,
-// so that the next one does not take a mixed file for somebody's work.
-class RewriteList {
+// Lists files on which a return is about to work, for the next one in case this is cut short.
+class WorkList {
  public:
-  RewriteList(const std::string& root, const std::string& tag)
-      : path_(fmt::format("{}/{}rewrites-{:016x}", root, local::store_prefix,
+  WorkList(const std::string& root, std::string_view kind, const std::string& tag)
+      : path_(fmt::format("{}/{}{}-{:016x}", root, local::store_prefix, kind,
                           digest_of(as_bytes(tag)))) {}
 
   std::set<Identity> read() const {
@@ -59,12 +59,10 @@ class RewriteList {
   }
 
   // It is synced with the staged files.
-  Result<> add(const Plan& plan) const {
+  Result<> add(std::set<Identity> files) const {
     std::set<Identity> all = read();
     const std::size_t known = all.size();
-    for (const Step& step : plan.steps) {
-      if (step.kind == Kind::rewrite && step.seen) all.insert(identity_of(*step.seen));
-    }
+    all.merge(files);
     if (all.size() == known) return {};
     const Fd file = FERRY_TRY(local::open_guarded(path_, O_WRONLY | O_CREAT | O_TRUNC));
     return write_all(file.get(), encode(std::vector(all.begin(), all.end())));
@@ -75,6 +73,15 @@ class RewriteList {
  private:
   std::string path_;
 };
+
+// A rewrite in place is not all or nothing, and a mixed file must not pass for somebody's work.
+std::set<Identity> rewritten_by(const Plan& plan) {
+  std::set<Identity> files;
+  for (const Step& step : plan.steps) {
+    if (step.kind == Kind::rewrite && step.seen) files.insert(identity_of(*step.seen));
+  }
+  return files;
+}
 
 // How many of the first steps must be taken before the plan's files fit. None if they never do.
 std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions& versions,
@@ -169,25 +176,45 @@ void join_renames(std::vector<Clash>& earlier, Plan& plan) {
 }
 
 // To the next plan, a file that lacks only its link would look like one that is done.
-void note_linked_files(const Plan& plan, const Versions& versions, Circumstances& circumstances) {
+std::set<Identity> linked_by(const Plan& plan, const Versions& versions, Site site) {
+  std::set<Identity> files;  // the group's
   for (const Step& step : plan.steps) {
     const auto detail = versions.details.find(step.path);
     const bool gives_name =
         step.kind == Step::Kind::link || (step.kind == Step::Kind::put && step.source == step.path);
     if (gives_name && detail != versions.details.end() && detail->second.links > 1 &&
-        circumstances.site != Site::foreign)
-      circumstances.split_inodes.insert(versions.after.at(step.path).inode);
+        site != Site::foreign)
+      files.insert(identity_of(versions.after.at(step.path)));
   }
+  return files;
+}
+
+// Those of the files whose names are not one file on the node. Any other must keep its inode, to
+// which the script may have a link.
+std::set<std::uint64_t> still_split(const std::set<Identity>& files, const Versions& versions,
+                                    const RealFiles& real) {
+  std::map<std::uint64_t, std::uint64_t> nodes_inodes;  // by the group's
+  std::set<std::uint64_t> split;
+  for (const auto& [path, after] : versions.after) {
+    if (!files.contains(identity_of(after))) continue;
+    const std::optional<FileState> here = real.stat(path).value_or(std::nullopt);
+    if (here && nodes_inodes.emplace(after.inode, here->inode).first->second != here->inode)
+      split.insert(after.inode);
+  }
+  return split;
 }
 
 Result<Plan> plan_and_carry_out(const std::string& root, const Versions& versions,
                                 Circumstances circumstances, const Supply& supply,
                                 bool& needs_steps) {
-  const RewriteList rewrites(root, circumstances.tag);
+  const WorkList rewrites(root, "rewrites", circumstances.tag);
+  const WorkList links(root, "links", circumstances.tag);
+  std::set<Identity> linked = links.read();
   circumstances.half_written.merge(rewrites.read());
   std::vector<Clash> renames;
   for (int attempt = 1;;) {
     const RealFiles real = FERRY_TRY(open_real_root(root, versions, circumstances));
+    circumstances.split_inodes.merge(still_split(linked, versions, real));
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real));
     join_renames(renames, plan);
     needs_steps |= !plan.steps.empty() || !plan.clashes.empty();
@@ -202,19 +229,22 @@ Result<Plan> plan_and_carry_out(const std::string& root, const Versions& version
       std::string files = FERRY_TRY(!early_steps && has_clones(real)
                                         ? fetch_as_clones(supply, versions, real, paths, staging)
                                         : supply.fetch(paths, staging, {}));
-      FERRY_TRY(rewrites.add(plan));
+      FERRY_TRY(rewrites.add(rewritten_by(plan)));
       if (!supply.needs_own_copies) return files;
       const auto wanted = files_to_copy(plan, versions, circumstances.job_started);
       const Room room = room_for_copies(wanted.paths, versions, real);
       FERRY_TRY(make_own_copies(files, wanted, versions, room, staging));
       return files;
     };
+    linked.merge(linked_by(plan, versions, circumstances.site));
+    if (const Result<> listed = links.add(linked); !listed)  // the plan may yet make room
+      log_info("files: a return that is cut short may miss a link: {}", listed.error().message);
     const Result<Applied> applied = carry_out(plan, real, listing, early_steps.value_or(0));
     if (applied == Applied::whole) {
-      if (rewrites.remove()) FERRY_TRY(sync_file_system(real));
+      const bool had_links = links.remove();
+      if (rewrites.remove() || had_links) FERRY_TRY(sync_file_system(real));
       return plan;
     }
-    note_linked_files(plan, versions, circumstances);
     // As between XFS projects, in an overlay's lower layer, or for a program that runs here.
     const int refusal = applied ? 0 : applied.error().error_number;
     if ((refusal == EXDEV || refusal == ETXTBSY) &&

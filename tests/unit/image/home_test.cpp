@@ -7,6 +7,7 @@
 #include <fstream>
 #include <random>
 
+#include "base/catching.h"
 #include "image/home/later_stores.h"
 #include "image/home/update.h"
 #include "image/local/changes.h"
@@ -262,6 +263,21 @@ TEST_F(Home, KeepsANewLinkOfAFileWhoseModeHasChanged) {
   run_in(copy_, "ln a b; chmod 555 a");
   bring_back();
   EXPECT_TRUE(fs::equivalent(home_ / "a", home_ / "b"));
+}
+
+TEST_F(Home, ASecondPlanKeepsTheScriptsLinkToAFileThatTheFirstHasLinked) {
+  leave_after("printf h >history; printf 1 >restart");
+  run_in(copy_, "ln history again; printf 2 >restart");
+  run_in(home_, "ln history kept");
+  Supply disturbed = supply();
+  int plans = 0;
+  disturbed.at_point = [&](std::string_view point) {
+    if (point == "home.staged" && ++plans == 1) run_in(home_, "printf 33 >restart");
+  };
+  ASSERT_TRUE(merge_into(home_, versions(), given_, disturbed));
+  EXPECT_EQ(plans, 2);
+  EXPECT_TRUE(fs::equivalent(home_ / "again", home_ / "history"));
+  EXPECT_TRUE(fs::equivalent(home_ / "kept", home_ / "history"));
 }
 
 TEST_F(Home, AWriterKeepsItsFile) {
@@ -696,8 +712,9 @@ TEST_F(Home, ANodeThatComesAgainForAnotherRoleKeepsItsOlderFiles) {
 
 // The first rank leaves with a duplicate. The second works on, leaves too, and works again.
 TEST_F(Home, PartedCopiesKeepTheLinksOfEqualFiles) {
-  // With the last, a fifth of the first plan's steps fail, so that the return plans again.
-  constexpr std::array seeds{0U, 1U, 2U, 3U, 4U, 5U, 6U, 7U, 340U, 517U, 750U, 986U, 750U};
+  // With the last two, a fifth of the first plan's steps fail, so that the return plans again. With
+  // the last, it is cut short before the steps of that plan, and is repeated.
+  constexpr std::array seeds{0U, 1U, 2U, 3U, 4U, 5U, 6U, 7U, 340U, 517U, 750U, 986U, 750U, 750U};
   for (const unsigned& seed : seeds) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
@@ -737,15 +754,17 @@ TEST_F(Home, PartedCopiesKeepTheLinksOfEqualFiles) {
           fs::rename(from / std::to_string(tree), to / std::to_string(tree));
       };
       fs::create_directory(top_ / "away");
-      if (&seed == &seeds.back())
+      if (&seeds.back() - &seed < 2)
         failing.at_point = [&](std::string_view point) {
           plans += point == "home.staged";
           if (std::exchange(is_away, false)) move_trees(top_ / "away", copy_);
+          if (plans == 2 && &seed == &seeds.back()) throw std::runtime_error("cut short");
           is_away = plans == 1 && chance() % 5 == 0;
           if (is_away) move_trees(copy_, top_ / "away");
         };
-      const Result<Plan> made = merge_into(home_, all, given_, failing);
+      Result<Plan> made = catching([&] { return merge_into(home_, all, given_, failing); });
       if (is_away) move_trees(top_ / "away", copy_);
+      if (!made && &seed == &seeds.back()) made = merge_into(home_, all, given_, supply());
       ASSERT_TRUE(made) << made.error().message;
       given_.earlier = made->history;
     }
