@@ -8,7 +8,7 @@
 A first attempt looked only for a seal. The roll then sent both ranks to the spare, whose disk they filled.
 Input does not count, and neither does a file that the source has no room to replace. To remove the outdated files would free the room, but they are the only version left if the group's store is lost. That was only reasoned about.
 
-**Cost.** The roll stops if no other node has the room. A large output that is rewritten in place, or never again, is refused too, and so it is under a deadline.
+**Cost.** The roll stops if no other node has the room. A large output that is rewritten in place, or never again, is refused too, [unless a deadline is near](deadline-waits-for-room-for-draft.md).
 
 **Test.** `sites/roll-fills-the-disk`.
 

@@ -36,6 +36,8 @@ std::uint64_t find_draft_bytes(int top, const Tree& tree, const RootPlan& root) 
 Result<> check_room_for_draft(const RootPlan& root, const std::string& site,
                               std::uint64_t copy_bytes, const AcceptedLosses& accepted) {
   struct statvfs disk{};
+  // A drain accepts peaks by itself when no node takes the ranks before their deadline.
+  if (accepted.has(Loss::peak_memory)) return {};
   if (root.draft_bytes == 0 || statvfs(site.c_str(), &disk) != 0 || disk.f_blocks == 0) return {};
   const std::uint64_t free_bytes = disk.f_bavail * disk.f_frsize;
   if (free_bytes >= copy_bytes + root.draft_bytes ||
