@@ -13,3 +13,9 @@ A first form, in bc0e6fa5, also took a small file for a log if its last write ca
 **Tests.** `audit/bystanders-log-on-new-disk`.
 
 **Found by.** An independent tester (a model).
+
+## Why a closed log cannot be told
+
+Take a file that was written on the first node during the job, before the move, and that has other contents and a new inode after that node's reboot. Either a cron job has written both versions, or a rank has written the first and a prolog the second.
+In the first history the node's version must keep the name, and in the second the group's. Whatever times and contents the cron job leaves, the prolog can leave too. Only the writer of the first version differs, and [nothing tells an ordinary user who that was](../ties.md#nobody-can-tell-who-wrote).
+So both versions are kept and the status is 125. `--same-everywhere` for the log's directory avoids it.

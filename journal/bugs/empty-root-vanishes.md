@@ -14,3 +14,8 @@ But the spare's other entries vanished, so a job that never uses the root lost i
 **Test.** `returns/empty-root-vanishes`, `returns/empty-root-used-on-a-spare`, `returns/untouched-root-that-spare-lacks`, `returns/unused-top-directory-that-spare-lacks` and `sites/empty-scratch-vanishes`.
 
 **Found by.** An independent tester (a model).
+
+## An overlay in place of a listing
+
+An overlay needs no listing, since it looks each name up in its layers. It was tried by hand in a user namespace, with the way to the root above the spare's directory of mode 711. The tables could be read, and the write in the root succeeded.
+But the tables had another device number, a socket in that directory refused connections, and the kernel refused the overlay when a mount lay below it. Those would harm jobs that never use the root, so it was not built.

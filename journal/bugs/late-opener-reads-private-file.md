@@ -15,3 +15,11 @@ Two gaps stay. A file that the user has open for writing is still rewritten in p
 **Test.** `returns/private-file-read-by-late-opener`, `returns/private-log-read-by-late-opener`, `Home.ARewriteNarrowsTheModeBeforeItWrites`. `returns/own-log-read-by-late-opener` shows the first gap, and is expected to fail.
 
 **Found by.** An independent tester (a model).
+
+## An attempt at the first gap
+
+If the user has such a file open for writing, the return kept both versions and gave 125, unless the file lay in a closed directory. `returns/own-log-read-by-late-opener` then passed.
+But `home/mode-changed-under-writer` and `home/group-changed-while-open` failed. There a script holds its log open, and the rank narrows that log's mode and adds a line, which must end with 0.
+The two histories differ only in another user's descriptor. An ordinary user cannot see that in `/proc`, and a lease fails for the script's own writer whoever else is there. So the attempt is undone, since the harmless history is the common one.
+
+To send the narrower mode ahead would not pass the case, in which the other user opens the file within milliseconds. To make the rank's `chmod` wait for the first node would give a drained node a duty.

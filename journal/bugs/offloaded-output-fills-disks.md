@@ -22,3 +22,9 @@ The wrong guess was that a removal which would have happened without ferry is sa
 **Tests.** `files/offloaded-output-fills-disks` is expected to fail. The three cases above pass.
 
 **Found by.** An independent tester (a model).
+
+## Why no other evidence will do
+
+A move to a file server reads the copy and then removes it, and a wipe does not read it. The copy's time of access could show that. But a script that copies each file to a second local directory reads it too, and the node's owner may wipe both a moment later.
+The first node sees the same reads and the same removals in both histories. In one the store may drop its file, and in the other that file is the last. Only the place to which the script has written tells them apart, and [nothing names a writer](../ties.md#nobody-can-tell-who-wrote).
+So no file may leave the store. What remains is to give the store more room, on another disk or a file server, which was not tried.
