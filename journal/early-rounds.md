@@ -70,6 +70,8 @@ They showed three more faults, which are mended: the false sign above, a directo
 
 ## What is left
 
+The link, the two kinds of removal and the cleaner have since been taken up: see [the removals](early-removals.md), [the link](bugs/link-misses-later-write.md) and [the cleaner](bugs/cleaner-takes-new-output.md).
+
 - **A link of the script's misses a rewrite in place** or an append, if the group renames or removes that file before the return. The link keeps the version that the script had saved. To rewrite during the job would show readers half a file.
 - **The removal of a file that has left does not go ahead.** So `cp -u` at home still skips it, and the return then removes it. The list could hold such a removal. But the original would then be gone while its successor may exist only in the store, and the return's ties, the traces of kept copies and the heirs all read that original.
 - **Nothing goes the other way.** A moved rank does not see the script's later writes.

@@ -12,6 +12,7 @@
 #include "base/directories.h"
 #include "base/random.h"
 #include "base/text.h"
+#include "image/home/early_copies.h"
 #include "image/local/disks.h"
 #include "image/local/early_list.h"
 #include "image/local/in_time.h"
@@ -59,6 +60,7 @@ Result<std::string> judge_seals(const protocol::JobSpec& spec, NodeId self) {
           std::ranges::count(seals_of_living_agents(), id) > 0)
         continue;
       if (spec.records.id != 0 && seal->records_id == spec.records.id) {
+        image::home::show_removed_files(root, id, seal->job);
         local::remove_early_list(root, id);
         local::remove_seal(root, id);
       } else if (has_worked_in(*seal, directories_of(spec))) {

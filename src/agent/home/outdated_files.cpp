@@ -5,6 +5,7 @@
 
 #include <cstdio>
 
+#include "image/home/early_copies.h"
 #include "image/local/early_list.h"
 #include "image/local/guarded.h"
 #include "image/local/paths.h"
@@ -62,12 +63,16 @@ Result<std::vector<std::string>> set_outdated_files_aside(const protocol::home::
   for (const OldFile& file : files) {
     if (is_still_there(file)) paths.insert(file.path);
   }
-  if (paths.empty()) return {};
+  std::vector<std::string> shown;
+  for (const auto& removed : image::home::show_removed_files(root, local::seal_id(job, self), job))
+    shown.push_back(local::joined(root, removed.path));
+  if (paths.empty()) return shown;
   const Fd top = FERRY_TRY(local::open_guarded(root, O_RDONLY | O_DIRECTORY));
-  const std::string suffix = fmt::format(".before-ferry-{:08x}", job >> 32);
+  const std::string suffix = ".before-" + image::home::tag_of(job);
   for (const std::string& path : paths)
     FERRY_TRY(rename_below(top, local::relative_to(path, root), suffix));
   if (syncfs(top.get()) != 0) return fail("cannot sync {}: {}", root, std::strerror(errno));
+  paths.insert(shown.begin(), shown.end());
   return std::vector(paths.begin(), paths.end());
 }
 

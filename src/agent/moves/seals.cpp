@@ -87,17 +87,18 @@ void Seals::lift_if_needless() {
   renewal_.cancel();
   if (!worker_) worker_.emplace(move_context_.context.loop);
   *are_needed_ = false;
-  worker_->run(
-      [roots = move_context_.stores.departures()->roots(), id = id_, are_needed = are_needed_] {
-        HoldPoint::block("seals.lift");
-        const auto lock = lock_seals();
-        if (*are_needed) return;
-        for (const std::string& root : roots) {
-          image::home::withdraw_early_copies(root, id);
-          image::local::remove_early_list(root, id);
-          image::local::remove_seal(root, id);
-        }
-      });
+  worker_->run([roots = move_context_.stores.departures()->roots(), id = id_,
+                are_needed = are_needed_, job = move_context_.context.spec.id] {
+    HoldPoint::block("seals.lift");
+    const auto lock = lock_seals();
+    if (*are_needed) return;
+    for (const std::string& root : roots) {
+      image::home::withdraw_early_copies(root, id);
+      image::home::show_removed_files(root, id, job);
+      image::local::remove_early_list(root, id);
+      image::local::remove_seal(root, id);
+    }
+  });
 }
 
 // A removal that is still waiting for its thread must spare this seal.

@@ -257,6 +257,13 @@ class BaseReader {
   EarlyBase base_{.versions = given_};
 };
 
+// Whether this group has carried the very file or directory that another job's has removed.
+bool has_carried(const Versions& versions, const local::FreedName& name) {
+  const FileState* carried = find(versions.before, name.path);
+  return carried != nullptr && (identity_of(*carried) == name.original ||
+                                identity_of(*carried) == identity_of(name.last));
+}
+
 // Another job's copy takes a name that is not free only from the version that left with that job.
 // A file whose contents are older than its inode was such a copy itself.
 bool has_superseded(const EarlyCopy& copy, const FileState& carried) {
@@ -267,27 +274,46 @@ bool has_superseded(const EarlyCopy& copy, const FileState& carried) {
 }  // namespace
 
 Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
-                                  const Versions& versions) {
-  if (FERRY_TRY(local::read_early_list(root, id)).copies.empty()) return EarlyBase();
+                                  const Versions& given) {
+  if (FERRY_TRY(local::read_early_list(root, id)).is_empty()) return EarlyBase();
   EarlyRoot early = FERRY_TRY(EarlyRoot::open(root, id));
+  Versions versions = given;
+  for (const std::string& path : early.freed_names()) local::erase_tree(versions.before, path);
+  if (versions.is_whole) FERRY_TRY(early.delete_removed_files());
   // Without this, a second delivery would bring back what the script has used up. It says so then.
   std::ignore = early.save();
   const bool is_store_in_doubt = has_lost_writes(early, versions);
+  std::vector<EarlyCopy> linked = early.linked_copies();
   if (!is_store_in_doubt) make_room(early, versions);
-  return BaseReader(early, versions, FERRY_TRY(find_renamed(early))).run(is_store_in_doubt);
+  EarlyBase base =
+      FERRY_TRY(BaseReader(early, versions, FERRY_TRY(find_renamed(early))).run(is_store_in_doubt));
+  for (const auto& [path, left] : given.before) {
+    if (!versions.before.contains(path)) base.freed.insert(path);
+  }
+  if (!is_store_in_doubt && versions.is_whole) base.linked = std::move(linked);
+  return base;
 }
 
 std::optional<Versions> heed_others_early_copies(const std::string& root, local::MarkId id,
-                                                 const Versions& versions) {
+                                                 const Versions& versions,
+                                                 std::set<std::string>& removed) {
   std::optional<Versions> rest;
   for (const local::MarkId other : local::early_lists_in(root)) {
     if (other == id) continue;
     const auto list = local::read_early_list(root, other).value_or(local::EarlyList());
+    std::set<std::string> freed;
+    for (const local::FreedName& name : list.freed) {
+      if (has_carried(versions, name)) freed.insert(name.path);
+    }
+    for (const auto& [path, before] : versions.before) {
+      if (!freed.empty() && is_at_or_below(path, freed)) removed.insert(path);
+    }
     for (const EarlyCopy& copy : list.copies) {
       const FileState* before = find(versions.before, copy.path);
       const FileState* after = find(versions.after, copy.path);
       if (before == nullptr || after == nullptr || is_directory(after) || !copy.present ||
-          !is_unchanged(*before, *after) || !has_superseded(copy, *before))
+          !is_unchanged(*before, *after) ||
+          !(is_at_or_below(copy.path, freed) || has_superseded(copy, *before)))
         continue;
       if (!rest) rest = versions;
       rest->before.erase(copy.path);

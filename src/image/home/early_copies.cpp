@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 
+#include "base/log.h"
 #include "image/home/early_drafts.h"
 #include "image/local/paths.h"
 
@@ -47,16 +48,18 @@ bool counts_as_finished(const OfferedFile& file, Progress progress) {
 class EarlyRound {
  public:
   EarlyRound(EarlyRoot& root, Stream& stream, std::vector<OfferedFile> offer,
-             const std::set<std::string>& lost)
+             const std::set<std::string>& lost, const FileStates& removed)
       : root_(root),
         stream_(stream),
         offer_(std::move(offer)),
         lost_(lost),
+        removed_(removed),
         answers_(offer_.size()) {
     for (const OfferedFile& file : offer_) offered_.insert(file.path);
   }
 
   Result<> run(EarlyRoom room, EarlyDrafts drafts) {
+    root_.follow_linked_copies(offer_);
     for (std::size_t index = 0; index < offer_.size(); ++index) {
       if (!stays_below_root(offer_[index].path)) return fail("a path leads out of its root");
       judge(index);
@@ -67,6 +70,7 @@ class EarlyRound {
     FERRY_TRY(send_message(stream_, std::optional<std::uint64_t>()));
     if (const Result<> done = conclude(drafts); !done) decline_the_rest(done.error());
     FERRY_TRY(send_each(stream_, answers_));
+    FERRY_TRY(send_each(stream_, root_.freed_names()));
     return send_message(stream_, must_wait_);
   }
 
@@ -85,8 +89,12 @@ class EarlyRound {
   };
 
   Result<> conclude(EarlyDrafts& drafts) {
-    if (!must_wait_) FERRY_TRY(drafts.publish());
-    if (!must_wait_) root_.withdraw(without_last_versions());
+    if (must_wait_) return root_.save();
+    FERRY_TRY(drafts.publish());
+    root_.withdraw(without_last_versions());
+    if (const Result<> freed = root_.free_names(removed_, time_of_last_unsent()); !freed)
+      log_debug("files: no removal goes ahead: {}", freed.error().message);
+    root_.forget_settled_links(offered_);
     return root_.save();
   }
 
@@ -193,6 +201,8 @@ class EarlyRound {
       return "it has been changed there too";
     if (here && root_.real().is_open(file.path, local::OpenFor::writing))
       return "a process there has it open for writing";
+    if (!file.old_path.empty() && file.old_state.owner != root_.real().user())
+      return "it has another owner";
     if (!file.old_path.empty() && !may_copy_renamed(file))
       return "it was renamed, and its old name is in use or has been changed there";
     return "";
@@ -331,11 +341,8 @@ class EarlyRound {
   }
 
   // A finished file that has not come may be the successor of any that was written before it was
-  // made. One that is still being written has replaced nothing. A directory stays or goes as a
-  // whole.
-  std::set<std::string> without_last_versions() const {
-    std::set<std::string> lost = lost_;
-    std::erase_if(lost, [this](const auto& path) { return root_.find(path) == nullptr; });
+  // made. One that is still being written has replaced nothing.
+  Duration time_of_last_unsent() const {
     Duration made = Duration::min();
     for (std::size_t index = 0; index < offer_.size(); ++index) {
       const FileState& file = offer_[index].state;
@@ -344,6 +351,14 @@ class EarlyRound {
       made = std::max(made,
                       file.born != Duration() ? std::min(file.born, file.modified) : file.modified);
     }
+    return made;
+  }
+
+  // A directory stays or goes as a whole.
+  std::set<std::string> without_last_versions() const {
+    std::set<std::string> lost = lost_;
+    std::erase_if(lost, [this](const auto& path) { return root_.find(path) == nullptr; });
+    const Duration made = time_of_last_unsent();
     std::set<std::string> staying;
     for (const std::string& path : lost) {
       const EarlyCopy* copy = root_.find(path);
@@ -359,7 +374,8 @@ class EarlyRound {
   EarlyRoot& root_;
   Stream& stream_;
   const std::vector<OfferedFile> offer_;
-  const std::set<std::string>& lost_;
+  const std::set<std::string>& lost_;  // copies under new names, which the group no longer has
+  const FileStates& removed_;          // likewise, what had left
   std::set<std::string> offered_;
   std::vector<Answer> answers_;
   // Those of the offer in which files may get their names. A new one has the index of its unit.
@@ -379,13 +395,18 @@ Result<> take_early_copies(const std::string& root, local::MarkId id,
   EarlyRoot early = FERRY_TRY(EarlyRoot::open(root, id));
   FERRY_TRY(early.admit_store(generation));
   FERRY_TRY(send_each(stream, early.list().copies));
+  FERRY_TRY(send_each(stream, early.freed_names()));
   auto offer = FERRY_TRY(receive_each<OfferedFile>(stream));
   const std::set<std::string> new_names = early.new_names();
   std::set<std::string> lost;
   for (const std::string& path : FERRY_TRY(receive_each<std::string>(stream))) {
     if (new_names.contains(path)) lost.insert(path);
   }
-  FERRY_TRY(EarlyRound(early, stream, std::move(offer), lost)
+  FileStates removed;
+  for (const auto& [path, left] : FERRY_TRY(receive_each<local::StateChange>(stream))) {
+    if (left && stays_below_root(path)) removed[path] = *left;
+  }
+  FERRY_TRY(EarlyRound(early, stream, std::move(offer), lost, removed)
                 .run({early, neighbours, lost}, {early, at_point}));
   return receive_message<bool>(stream).map([](bool) {});
 }

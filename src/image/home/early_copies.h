@@ -33,6 +33,10 @@ Result<std::vector<std::string>> tend_early_copies(const std::string& root, loca
 // Removes the copies that have taken free names, unless somebody has changed them or has them open.
 void withdraw_early_copies(const std::string& root, local::MarkId id);
 
+// For a store that is damaged, is lost or has gone to another node. What the node has put aside for
+// the group's removals becomes NAME.before-ferry-ID.
+std::vector<Clash> show_removed_files(const std::string& root, local::MarkId id, std::uint64_t job);
+
 // After a return. While the store stays, a second delivery must know what the script has used up.
 void close_early_list(const std::string& root, local::MarkId id, bool does_store_stay);
 
@@ -46,13 +50,15 @@ struct EarlyBase {
   std::set<std::string> used_up_directories;  // that had left, and that the script has taken away
   // The group's files of which a name has got a separate copy. The return links them.
   std::set<std::uint64_t> split_inodes;
+  std::set<std::string> freed;           // names that had left, and whose removal has gone ahead
+  std::vector<local::EarlyCopy> linked;  // see early_links.h
 };
-Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
-                                  const Versions& versions);
+Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id, const Versions& given);
 
 // Without the files that this group has only carried, and of which the node has an early copy from
-// another job. Nothing if there are none.
+// another job. Nothing if there are none. `removed` gets those whose removal has gone ahead.
 std::optional<Versions> heed_others_early_copies(const std::string& root, local::MarkId id,
-                                                 const Versions& versions);
+                                                 const Versions& versions,
+                                                 std::set<std::string>& removed);
 
 }  // namespace ferry::image::home

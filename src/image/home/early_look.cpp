@@ -64,15 +64,37 @@ Result<Fd> open_in_store(int top, const std::string& path, const FileState& stat
   return open_file(path_to(place.get()), O_RDONLY | O_NONBLOCK | O_NOATIME);
 }
 
-Result<EarlyOffer> EarlyOffer::begin(const local::StoredRoot& stored, int top) {
+// A walk finds nothing on a disk that fails.
+bool is_gone_from_store(int top, const std::string& path, const StoreWalk& walk) {
+  return !walk.found.contains(path) && !local::open_below(top, path, O_PATH) &&
+         local::has_vanished(errno);
+}
+
+Result<EarlyOffer> EarlyOffer::begin(const local::StoredRoot& stored, int top,
+                                     const std::vector<std::string>& freed) {
   EarlyOffer offer;
   offer.top_ = top;
   offer.origin_ = FERRY_TRY(local::read_origin(stored));
+  for (const std::string& path : freed) local::erase_tree(offer.origin_, path);
   offer.baseline_ = FERRY_TRY(local::read_states(stored.file("baseline")));
   offer.passed_ = FERRY_TRY(local::read_passed(stored));
   offer.lineages_ = FERRY_TRY(local::Lineages::read(stored));
   for (const auto& [path, state] : offer.origin_) offer.first_names_[identity_of(state)] = path;
   return offer;
+}
+
+// A directory whose name a file has taken is for the return to judge.
+FileStates EarlyOffer::find_removed(const StoreWalk& walk) const {
+  FileStates removed;
+  for (const auto& [path, left] : origin_) {
+    const std::string above = local::directory_of(path);
+    const auto directory = walk.found.find(above);
+    if (removed.contains(above) ||
+        (directory != walk.found.end() && S_ISDIR(directory->second.mode) &&
+         is_gone_from_store(top_, path, walk)))
+      removed.emplace_hint(removed.end(), path, left);
+  }
+  return removed;
 }
 
 // Two files that were written within one tick of the clock may have swapped their names.

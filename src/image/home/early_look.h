@@ -18,7 +18,11 @@ struct StoreWalk {
 // The offer of one round.
 class EarlyOffer {
  public:
-  static Result<EarlyOffer> begin(const local::StoredRoot& stored, int top);
+  // Nothing has left under the names that the first node has `freed`.
+  static Result<EarlyOffer> begin(const local::StoredRoot& stored, int top,
+                                  const std::vector<std::string>& freed);
+
+  local::FileStates find_removed(const StoreWalk& walk) const;  // of what has left
 
   // Whether the file is the one that left under this name, by its size and time.
   bool is_as_it_left(const std::string& path, const local::FileState& now) const;
@@ -44,6 +48,8 @@ class EarlyOffer {
   std::set<std::string> directories_;  // in `files_`
   std::vector<OfferedFile> files_;
 };
+
+bool is_gone_from_store(int top, const std::string& path, const StoreWalk& walk);
 
 // For reading. It fails if the name no longer has that file.
 Result<Fd> open_in_store(int top, const std::string& path, const local::FileState& state);

@@ -2,11 +2,13 @@
 //
 //     holder                                first node
 //        |---- the store's generation ---------->|
-//        |<--- the copies that it has -----------|
-//        |---- the offer, and the lost names --->|
+//        |<--- its copies, and its freed names --|
+//        |---- the offer, the lost names, ------>|
+//        |     and what is gone that had left    |
 //        |<--- the index of a file, or none -----|   until none
 //        |==== its blocks, and its Progress ====>|
 //        |<--- an Answer for each offered file, -|
+//        |     its freed names again,            |
 //        |     and whether the round has waited  |
 //        |---- that it has heard --------------->|
 #pragma once

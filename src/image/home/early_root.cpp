@@ -37,6 +37,10 @@ bool is_untouched(const FileState& here, const std::optional<FileState>& known) 
 EarlyRoot::EarlyRoot(RealFiles real, local::MarkId id, const local::EarlyList& list)
     : real_(std::move(real)), id_(id), generation_(list.generation) {
   for (const EarlyCopy& copy : list.copies) copies_[copy.path] = copy;
+  for (const local::FreedName& name : list.freed) freed_[name.path] = name;
+  for (const EarlyCopy& copy : list.linked) {
+    if (copy.present) linked_[identity_of(*copy.present)] = copy;
+  }
 }
 
 Result<EarlyRoot> EarlyRoot::open(const std::string& root, local::MarkId id) {
@@ -53,6 +57,7 @@ Result<EarlyRoot> EarlyRoot::open(const std::string& root, local::MarkId id) {
     }
     if (early.copies_.contains(copy.path)) early.review(early.copies_.at(copy.path));
   }
+  early.forget_names_in_use();
   return early;
 }
 
@@ -65,6 +70,7 @@ void EarlyRoot::review(EarlyCopy& copy) {
   if (!copy.present || copy.next) return;
   if (status && looks_like(local::state_of(*status, {}, 0), *copy.present)) {
     has_changed_ |= std::exchange(copy.seen_by, this_agent()) != this_agent();
+    if (S_ISREG(status->mode) && status->links > 1) with_links_.insert(copy.path);
   } else if (copy.seen_by == this_agent()) {
     has_changed_ |= !std::exchange(copy.is_used_up, true);
   }
@@ -153,6 +159,8 @@ void EarlyRoot::watch_directory(const std::string& path, const FileState& here) 
 local::EarlyList EarlyRoot::list() const {
   local::EarlyList all{generation_};
   for (const EarlyCopy& copy : copies_ | std::views::values) all.copies.push_back(copy);
+  for (const local::FreedName& name : freed_ | std::views::values) all.freed.push_back(name);
+  for (const EarlyCopy& copy : linked_ | std::views::values) all.linked.push_back(copy);
   return all;
 }
 
@@ -167,7 +175,7 @@ Result<> EarlyRoot::save() {
 std::set<std::string> EarlyRoot::new_names() const {
   std::set<std::string> paths;
   for (const auto& [path, copy] : copies_) {
-    if (copy.is_new) paths.insert(path);
+    if (copy.is_new || is_at_or_below(path, freed_)) paths.insert(path);
   }
   return paths;
 }
@@ -248,7 +256,8 @@ void close_early_list(const std::string& root, local::MarkId id, bool does_store
     const RealFiles real = FERRY_TRY(RealFiles::open(root));
     local::EarlyList list = FERRY_TRY(local::read_early_list(real.top(), id));
     std::erase_if(list.copies, std::not_fn(&EarlyCopy::is_used_up));
-    if (list.copies.empty()) return false;
+    list.linked.clear();
+    if (list.is_empty()) return false;
     FERRY_TRY(local::write_early_list(real.top(), id, list));
     return true;
   };

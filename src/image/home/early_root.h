@@ -4,6 +4,7 @@
 
 #include "image/home/early_copies.h"
 #include "image/home/early_offer.h"
+#include "image/local/paths.h"
 
 namespace ferry::image::home {
 
@@ -14,6 +15,12 @@ bool is_untouched(const FileState& here, const std::optional<FileState>& known);
 
 // The highest of its directories that is among the paths, or the path itself.
 std::string top_among(const std::set<std::string>& paths, std::string path);
+
+// Whether the set or map has the path, or a directory above it.
+bool is_at_or_below(std::string path, const auto& tops) {
+  while (path != "." && !tops.contains(path)) path = local::directory_of(path);
+  return path != ".";
+}
 
 class EarlyRoot {
  public:
@@ -50,15 +57,38 @@ class EarlyRoot {
   std::set<std::string> names_within(const std::string& directory) const;  // and its own
   bool has_only_idle_copies(const std::string& path) const;  // so withdraw() would remove all of it
 
+  // early_removals.cpp. `removed` is what had left, and is gone from the store. A name goes with
+  // all that is below it, if all of that is untouched, idle, and later than `unsent`.
+  Result<> free_names(const FileStates& removed, Duration unsent);
+  const std::map<std::string, local::FreedName>& freed() const { return freed_; }
+  std::vector<std::string> freed_names() const;
+  Result<> delete_removed_files() const;
+  std::vector<Clash> show_removed_files(const std::string& tag) const;  // see early_copies.h
+
+  // early_links.cpp. Before a round gives any name, and after it.
+  void follow_linked_copies(const std::vector<OfferedFile>& offer);
+  void forget_settled_links(const std::set<std::string>& offered);
+  std::vector<EarlyCopy> linked_copies() const;  // with those that still have their names
+
  private:
   EarlyRoot(RealFiles real, local::MarkId id, const local::EarlyList& list);
   void review(EarlyCopy& copy);
   bool may_withdraw(const std::string& path) const;
+  std::optional<FileState> idle_version(const std::string& path, const FileState& left) const;
+  bool may_free(const std::string& path, const FileStates& removed, Duration unsent) const;
+  Result<Fd> open_aside_directory() const;
+  void put_aside(const local::FreedName& name, int directory, int aside);
+  void follow_linked_original(const OfferedFile& file);
+  void forget_names_in_use();
+  void remove_aside_directory() const;  // if it is empty
 
   RealFiles real_;
   local::MarkId id_;
   std::uint32_t generation_;
   std::map<std::string, EarlyCopy> copies_;
+  std::map<std::string, local::FreedName> freed_;
+  std::map<Identity, EarlyCopy> linked_;  // see EarlyList
+  std::set<std::string> with_links_;      // of the copies, at open()
   std::set<std::string> missing_;
   bool has_changed_ = false;
 };

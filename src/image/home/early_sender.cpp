@@ -4,11 +4,15 @@
 
 #include <ranges>
 
+#include "base/log.h"
 #include "base/timeouts/home.h"
 #include "image/home/free_room.h"
 #include "image/home/planning.h"
+#include "image/local/decoys.h"
 #include "image/local/guarded.h"
 #include "image/local/paths.h"
+#include "image/local/removal_times.h"
+#include "image/local/store.h"
 #include "image/local/tree_sender.h"
 
 namespace ferry::image::home {
@@ -75,14 +79,17 @@ Result<bool> EarlySender::find_news(std::span<const int> ranks) {
   const auto all = walk_.found | std::views::values;
   const bool has_changes = std::ranges::any_of(all, is_recent) ||
                            std::ranges::any_of(sent_ | std::views::values, is_unsettled);
+  if (has_changes) FERRY_TRY(guard_against_cleaners());
   const bool has_true_times = local::has_true_times(top_.get());
   if (has_changes || !has_true_times) find_writers_if_due(ranks);
+  if (!has_changes) names_seen_ = walk_.began;
   if (!has_changes && (has_true_times || std::ranges::none_of(all, is_mapped))) return false;
   if (walk_.is_torn && !is_overdue()) {
     waiting_since_ = waiting_since_.value_or(Clock::now());
     return false;
   }
-  EarlyOffer offer = FERRY_TRY(EarlyOffer::begin(stored_, top_.get()));
+  EarlyOffer offer = FERRY_TRY(EarlyOffer::begin(stored_, top_.get(), freed_));
+  note_removals(offer.find_removed(walk_));
   const std::vector<Pending> pending = find_pending(offer);
   // A marker must not pass a file that waits for its turn.
   if (std::ranges::any_of(pending, [this](const Pending& file) {
@@ -93,7 +100,7 @@ Result<bool> EarlySender::find_news(std::span<const int> ranks) {
     return false;
   const bool may_have_lost_names = std::ranges::any_of(
       all, [&](const local::Status& each) { return S_ISDIR(each.mode) && is_recent(each); });
-  if (!needs_round(pending) && !(has_offered_ && may_have_lost_names)) {
+  if (!needs_round(pending) && !((has_offered_ || !removed_.empty()) && may_have_lost_names)) {
     answered_until_ = walk_.began;
     waiting_since_.reset();
     return false;
@@ -107,6 +114,30 @@ Result<bool> EarlySender::find_news(std::span<const int> ranks) {
   offer_ = offer.finish(walk_);
   hold_files();
   return true;
+}
+
+// A file has a decoy before it has a copy, or that copy would go when a cleaner takes the file.
+Result<> EarlySender::guard_against_cleaners() const {
+  FERRY_TRY(local::check_intact(stored_));
+  std::vector<local::StateChange> changed;
+  for (const auto& [path, status] : walk_.found) {
+    if (status.times.changed > stored_.record.activated)
+      changed.push_back({path, plain_state(status)});
+  }
+  if (const Result<> added = local::add_later_decoys(stored_, changed); !added)
+    log_debug("files: no decoys: {}", added.error().message);
+  return {};
+}
+
+// The store's own watch on removals reaches only some hundred directories.
+void EarlySender::note_removals(FileStates removed) {
+  std::vector<std::string> paths;
+  for (const auto& [path, left] : removed) {
+    if (!S_ISDIR(left.mode) && !removed_.contains(path)) paths.push_back(path);
+  }
+  if (names_seen_) local::note_removal_time(stored_, paths, *names_seen_);
+  removed_ = std::move(removed);
+  names_seen_ = walk_.began;
 }
 
 // What a search has cleared stays so, since a later writer sets the file's times. On a tmpfs a
@@ -262,25 +293,28 @@ Result<> EarlySender::send(Stream& stream) {
   has_offered_ = true;
   FERRY_TRY(send_message(stream, stored_.record.generation));
   const auto held = FERRY_TRY(receive_each<local::EarlyCopy>(stream));
+  const auto assumed = std::exchange(freed_, FERRY_TRY(receive_each<std::string>(stream)));
   std::vector<std::string> lost;
-  if (knows_all_of(held)) {
+  const bool is_offer_valid = knows_all_of(held) && assumed == freed_;
+  if (is_offer_valid) {
     for (const local::EarlyCopy& copy : held) {
-      // A walk finds nothing on a disk that fails.
-      if (!walk_.found.contains(copy.path) && !local::open_below(top_.get(), copy.path, O_PATH) &&
-          local::has_vanished(errno))
-        lost.push_back(copy.path);
+      if (is_gone_from_store(top_.get(), copy.path, walk_)) lost.push_back(copy.path);
     }
   } else {
     offer_.clear();
-    walk_.began = {};  // so that the next look finds it all again
+    if (assumed != freed_) names_seen_.reset();  // it has not looked for all that has left
+    walk_.began = {};                            // so that the next look finds it all again
   }
+  FERRY_TRY(local::check_intact(stored_));  // so the ranks have removed those, and no cleaner
   note_progress();
   FERRY_TRY(send_each(stream, offer_));
   FERRY_TRY(send_each(stream, lost));
+  FERRY_TRY(send_each(stream, local::as_changes(is_offer_valid ? removed_ : FileStates())));
   FERRY_TRY(send_files(stream));
   held_.clear();
   const auto answers = FERRY_TRY(receive_each<Answer>(stream));
   if (answers.size() != offer_.size()) return fail("the answers do not fit the offer");
+  freed_ = FERRY_TRY(receive_each<std::string>(stream));
   note_answers(answers, FERRY_TRY(receive_message<bool>(stream)));
   return send_message(stream, true);
 }

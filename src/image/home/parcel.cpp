@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "image/home/early_copies.h"
+#include "image/home/early_links.h"
 #include "image/home/heirs.h"
 #include "image/home/history_file.h"
 #include "image/home/interim_names.h"
@@ -233,7 +234,9 @@ std::optional<Versions> heed_other_jobs(const std::string& news_prefix, const st
       narrow_to(
           heed_given_up(news_prefix, root, rest ? *rest : versions, circumstances.used_up_paths));
   }
-  if (!versions.is_file) narrow_to(heed_others_early_copies(root, mark, rest ? *rest : versions));
+  if (!versions.is_file)
+    narrow_to(
+        heed_others_early_copies(root, mark, rest ? *rest : versions, circumstances.used_up_paths));
   return rest;
 }
 
@@ -242,7 +245,8 @@ void describe_early_copies(const EarlyBase& early, const Versions& versions,
   circumstances.half_written = early.half_written;
   circumstances.early_paths = early.paths;
   for (const std::string& path : early.paths) {
-    if (!versions.before.contains(path)) circumstances.added_early_paths.insert(path);
+    if (!versions.before.contains(path) || early.freed.contains(path))
+      circumstances.added_early_paths.insert(path);
   }
   circumstances.used_up_paths.insert(early.used_up.begin(), early.used_up.end());
   // A working directory that has gone was more likely wiped.
@@ -390,7 +394,12 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                      : std::nullopt;
   if (carried) rest = without_delivered(*carried, record, versions, circumstances);
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
+  FERRY_TRY(catch_links_up(record.root, mark, early.linked, versions, plan));
+  if (!early.freed.empty() && !versions.is_whole)
+    std::ranges::move(show_removed_files(record.root, mark, address.job),
+                      std::back_inserter(plan.clashes));
   plan.history.named.merge(early.named);
+  plan.history.changed.merge(early.freed);
   const auto of_other_jobs = [&] { return address.find_others_news_prefixes(record.home_node); };
   if (shares_carried) note_carried_root(of_other_jobs, record, carried, versions.before);
   if (shares_news) leave_news(of_other_jobs, record.root, versions, plan.history);

@@ -40,11 +40,12 @@ Result<> remove_directory(Planning& planning, Slot& slot) {
 
 // Some file systems have only whole seconds.
 bool was_removed_later(const Planning& planning, const Slot& slot, const FileState& here) {
-  const auto removed = planning.versions.removal_times.find(slot.real_path);
+  const auto removed = local::time_of_removal(planning.versions.removal_times, slot.real_path);
   // Not a timeout: the resolution of such times.
   const Duration rounding = here.changed % 1s == Duration() ? 1s : 0s;
-  return removed != planning.versions.removal_times.end() &&
-         here.changed + rounding + timeouts::home_order_margin < removed->second;
+  // The time of all other names says nothing about one that never left.
+  return planning.versions.before.contains(slot.real_path) &&
+         here.changed + rounding + timeouts::home_order_margin < removed;
 }
 
 bool has_other_names(const Planning& planning, const Slot& slot) {

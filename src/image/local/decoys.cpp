@@ -4,6 +4,8 @@
 #include <linux/limits.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "image/local/guarded.h"
 #include "image/local/paths.h"
 #include "image/local/status.h"
@@ -36,7 +38,7 @@ Result<> append_decoys(const StoredRoot& root, const std::vector<StateChange>& c
 }
 
 bool is_gone(const std::string& path) {
-  return !status_at(AT_FDCWD, path) && has_vanished(errno);
+  return !status_at(AT_FDCWD, held_path(path)) && has_vanished(errno);
 }
 
 bool is_taken(const StoredRoot& root, const std::string& path) {
@@ -44,7 +46,7 @@ bool is_taken(const StoredRoot& root, const std::string& path) {
 }
 
 bool imitate(const StoredRoot& root, const std::string& path, int flags) {
-  const std::optional<Status> file = status_at(AT_FDCWD, joined(root.tree(), path));
+  const std::optional<Status> file = status_at(AT_FDCWD, held_path(joined(root.tree(), path)));
   if (!file) return false;
   const Result<Fd> decoy = open_guarded(decoy_of(root, path), O_WRONLY | flags);
   if (!decoy || ftruncate(decoy->get(), static_cast<off_t>(file->size)) != 0) return false;
@@ -70,6 +72,44 @@ std::vector<std::pair<std::string, FileState>> largest_of_new_endings(
   return files;
 }
 
+bool is_of_later_file(const StoredRoot& root, const FileState& listed) {
+  return listed.changed > root.record.activated;
+}
+
+std::uint64_t size_at(const std::string& path) {
+  return status_at(AT_FDCWD, held_path(path)).value_or(Status()).size;
+}
+
+// Whether a cleaner that takes this file for its size leaves a decoy gone with its file.
+bool is_covered(const StoredRoot& root, const FileStates& listed, const std::string& path,
+                std::uint64_t size) {
+  return std::ranges::any_of(listed, [&](const auto& each) {
+    if (ending_of(each.first) != ending_of(path)) return false;
+    const std::string decoy = decoy_of(root, each.first);
+    const std::string file = joined(root.tree(), each.first);
+    return !is_gone(decoy) && size_at(decoy) >= size && (is_gone(file) || size_at(file) >= size);
+  });
+}
+
+Result<> write_decoys(const StoredRoot& root, const FileStates& listed) {
+  const std::string draft = root.file("decoys.new");
+  const Fd list = FERRY_TRY(open_guarded(draft, O_WRONLY | O_CREAT | O_TRUNC));
+  fchmod(list.get(), S_IRUSR | S_IWUSR);
+  FERRY_TRY(append_states(list.get(), as_changes(listed)));
+  if (rename_guarded(draft, root.file("decoys"))) return {};
+  return fail_errno("cannot rename {}", draft);
+}
+
+// A decoy leaves the list before it leaves the disk, or it would look like one that was taken.
+Result<> replace_decoys(const StoredRoot& root, const FileStates& before, const FileStates& now) {
+  Result<> written = write_decoys(root, now);
+  std::set<std::string> unused;
+  for (const auto& [path, state] : written ? before : now) unused.insert(decoy_of(root, path));
+  for (const auto& [path, state] : written ? now : before) unused.erase(decoy_of(root, path));
+  for (const std::string& decoy : unused) unlink_guarded(decoy);
+  return written;
+}
+
 }  // namespace
 
 Result<> add_decoys(const StoredRoot& root, const std::vector<StateChange>& arrived) {
@@ -84,18 +124,45 @@ Result<> add_decoys(const StoredRoot& root, const std::vector<StateChange>& arri
   return append_decoys(root, added);
 }
 
-Result<> renew_decoys(const StoredRoot& root) {
-  std::vector<StateChange> given_up;
-  for (const auto& [path, state] : read_decoys(root)) {
-    if (!imitate(root, path, 0) && !is_taken(root, path)) given_up.push_back({path});
+// The decoy of a larger file takes the place of an earlier one that this has made. One that is gone
+// is not made again, since a cleaner may be on its way to the file.
+Result<> add_later_decoys(const StoredRoot& root, const std::vector<StateChange>& changed) {
+  const Fd lock = FERRY_TRY(lock_ledger(root));
+  const FileStates before = read_decoys(root);
+  FileStates listed = before;
+  for (const auto& [path, state] : largest_of_new_endings(changed, {})) {
+    if (is_covered(root, listed, path, state.size)) continue;
+    if (listed.contains(path)) {
+      imitate(root, path, 0);
+      continue;
+    }
+    FileStates next = listed;
+    std::erase_if(next, [&](const auto& each) {
+      return is_of_later_file(root, each.second) && ending_of(each.first) == ending_of(path) &&
+             !is_gone(decoy_of(root, each.first));
+    });
+    if (next.size() >= 2 * decoys_max || !imitate(root, path, O_CREAT)) continue;
+    next[path] = state;
+    listed = std::move(next);
   }
-  touch_guarded(root.file("decoys"));
-  return append_decoys(root, given_up);
+  return listed == before ? Result<>() : replace_decoys(root, before, listed);
 }
 
+Result<> renew_decoys(const StoredRoot& root) {
+  const Fd lock = FERRY_TRY(lock_ledger(root));
+  const FileStates before = read_decoys(root);
+  FileStates listed = before;
+  std::erase_if(listed, [&](const auto& each) {
+    return !imitate(root, each.first, 0) && !is_taken(root, each.first);
+  });
+  return replace_decoys(root, before, listed);
+}
+
+// Another thread may have given the decoy up since the first reading.
 std::optional<std::string> find_taken_decoy(const StoredRoot& root) {
   for (const auto& [path, state] : read_decoys(root)) {
-    if (is_taken(root, path)) return last_name_of(decoy_of(root, path));
+    if (is_taken(root, path) && read_decoys(root).contains(path))
+      return last_name_of(decoy_of(root, path));
   }
   return std::nullopt;
 }

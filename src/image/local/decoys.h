@@ -7,10 +7,13 @@
 
 namespace ferry::image::local {
 
-constexpr std::size_t decoys_max = 16;
+constexpr std::size_t decoys_max = 16;  // of files that arrive, and as many again for later ones
 
 // For the files that a pass has brought.
 Result<> add_decoys(const StoredRoot& root, const std::vector<StateChange>& arrived);
+
+// For the files that the group has made or changed since. The store must be active.
+Result<> add_later_decoys(const StoredRoot& root, const std::vector<StateChange>& changed);
 
 // Gives each decoy its file's size and times. It gives one up if only one of the two is gone.
 Result<> renew_decoys(const StoredRoot& root);

@@ -43,15 +43,20 @@ Result<Lineages> Lineages::read(const StoredRoot& store) {
   Lineages found;
   found.generation_ = store.record.generation;
   found.originals_ = FERRY_TRY(Originals::read(store)).value_or(Originals());
-  for (const auto& [path, state] : FERRY_TRY(read_states(store.file("arrived"))))
+  for (const auto& [path, state] : FERRY_TRY(read_states(store.file("arrived")))) {
     found.arrived_[identity_of(state)] = state;
+    found.names_[identity_of(state)] = digest_of(as_bytes(path));
+  }
   return found;
 }
 
 Lineage Lineages::of(const std::string& path, const FileState& now) const {
   Lineage lineage{originals_.of(path, identity_of(now)), identity_of(now), generation_,
                   now.modified};
-  if (const FileState* arrived = on_arrival(now)) lineage.on_arrival = arrived->modified;
+  if (const FileState* arrived = on_arrival(now)) {
+    lineage.on_arrival = arrived->modified;
+    lineage.name_on_arrival = names_.at(lineage.own);
+  }
   return lineage;
 }
 

@@ -2,6 +2,7 @@
 // list lies at the top of the root, so it shares the fate of the files for which it speaks:
 //
 //     ROOT/.ferry-store-early-ID    from the first early copy until the return
+//          .ferry-store-old-ID      likewise, a directory with what the group has removed
 //
 // The ID is that of the job's seal. All these calls block.
 #pragma once
@@ -19,6 +20,7 @@ struct Lineage {
   Duration modified{};
   // Its time of modification when the last move brought it. None if it was made since.
   std::optional<Duration> on_arrival;
+  std::uint64_t name_on_arrival = 0;  // likewise, the digest of its path
 
   bool operator==(const Lineage&) const = default;
 };
@@ -33,6 +35,7 @@ class Lineages {
   std::uint32_t generation_ = 0;
   Originals originals_;
   std::map<Identity, FileState> arrived_;
+  std::map<Identity, std::uint64_t> names_;  // of those; see Lineage
 };
 
 // A directory that has left is on the list too if a copy lies in it, since the script may take it
@@ -55,9 +58,24 @@ struct EarlyCopy {
   bool is_copy_of(const Lineage& file) const;
 };
 
+// A name that had left, and that the node has given up since the group has. From then on, neither
+// it nor anything below it counts as having left. What it had waits in a hidden directory, since
+// a cleaner in the store may have done the removal.
+struct FreedName {
+  std::string path;
+  Identity original;  // that left under it
+  FileState last;     // the version that had it in the end
+};
+
 struct EarlyList {
   std::uint32_t generation = 0;  // of the latest store that has sent files
   std::vector<EarlyCopy> copies;
+  std::vector<FreedName> freed;
+  // Versions that the script has linked, and whose files the group has since written or renamed.
+  // Each has the path and the lineage that its file had when it was last offered.
+  std::vector<EarlyCopy> linked;
+
+  bool is_empty() const { return copies.empty() && freed.empty() && linked.empty(); }
 };
 
 // `top` is the root, open.

@@ -24,7 +24,27 @@ constexpr std::hash<std::string> digest_of_entry_name;
 
 void append_removals(const StoredRoot& root, const std::vector<StateChange>& removals) {
   const Result<Fd> list = open_guarded(root.file(removals_file), O_WRONLY | O_CREAT | O_APPEND);
-  if (list) std::ignore = append_states(list->get(), removals);
+  if (const Result<Fd> lock = lock_ledger(root); list && lock)
+    std::ignore = append_states(list->get(), removals);
+}
+
+// The ranks run on during a move, and whatever is still there now is removed later.
+std::vector<StateChange> list_removals_so_far(const StoredRoot& root) {
+  const Duration now = unix_time();
+  RemovalTimes times = read_removal_times(root);
+  const Result<FileStates> origin = read_origin(root);
+  const Fd top = open_guarded(root.tree(), O_PATH | O_DIRECTORY).value_or(Fd());
+  if (origin && origin->size() > 1) {
+    for (const auto& [path, left] : *origin) {
+      if (!S_ISDIR(left.mode) && !open_below(top.get(), path, O_PATH))
+        times.emplace(path, time_of_removal(times, path).value_or(Duration()));
+    }
+    times["."] = now;
+  }
+  std::vector<StateChange> removals;
+  removals.reserve(times.size());
+  for (const auto& [path, time] : times) removals.push_back({path, FileState{.changed = time}});
+  return removals;
 }
 
 }  // namespace
@@ -36,9 +56,24 @@ RemovalTimes read_removal_times(const StoredRoot& root) {
   return times;
 }
 
+std::optional<Duration> time_of_removal(const RemovalTimes& times, const std::string& path) {
+  const auto found = times.find(times.contains(path) ? path : ".");
+  return found != times.end() ? std::optional(found->second) : std::nullopt;
+}
+
+void note_removal_time(const StoredRoot& root, const std::vector<std::string>& paths,
+                       Duration time) {
+  if (paths.empty()) return;
+  const RemovalTimes known = read_removal_times(root);
+  std::vector<StateChange> removals;
+  for (const std::string& path : paths) {
+    if (time_of_removal(known, path) < time) removals.push_back({path, FileState{.changed = time}});
+  }
+  if (!removals.empty()) append_removals(root, removals);
+}
+
 Result<> send_removal_times(Stream& stream, const StoredRoot& from) {
-  const std::vector<StateChange> removals =
-      as_changes(read_states(from.file(removals_file)).value_or(FileStates()));
+  const std::vector<StateChange> removals = list_removals_so_far(from);
   for (std::span rest(removals);;) {
     const auto batch = rest.first(std::min(rest.size(), batch_removals_max));
     FERRY_TRY(send_message(stream, RemovalBatch(batch.begin(), batch.end())));

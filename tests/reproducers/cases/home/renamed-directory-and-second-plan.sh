@@ -3,6 +3,7 @@
 . "$CASES/tie.bash"
 script 'mkdir out run; echo "day 1" >out/restart; echo history >run/history; ln run/history out'
 rank 'echo "day 2" >run/draft'
+keep_open run/draft
 move_on
 rank 'mv run/draft out/restart; chmod +x run/history'
 script 'echo new >draft; mv draft out/history; mv out done'

@@ -3,6 +3,7 @@
 . "$CASES/tie.bash"
 script 'mkdir out; echo "day 1" >out/restart'
 rank 'echo "day 2" >draft'
+keep_open draft
 move_on
 rank 'mv draft out/restart'
 script 'mv out done'

@@ -2,6 +2,7 @@
 # Rule (limits.md): the time of the removal has not become later on the way, so the task stays, and the status is 125.
 . "$CASES/tie.bash"
 script 'echo task >task; echo grid >grid'
+keep_open task
 rank true
 move_on
 rank 'rm task'

@@ -2,6 +2,7 @@
 # Rule: the first node keeps the input and gets the result. The status is 125, since touch-after-removal leaves the same traces.
 . "$CASES/tie.bash"
 script 'echo forcing >master; cp -p master forcing.nc'
+keep_open forcing.nc
 rank true
 move_on
 rank 'rm forcing.nc'

@@ -1,7 +1,7 @@
-# MUST MOVE: a moved rank removes its input, and the script stages it again by `cp -u`, which skips the outdated file.
+# MUST MOVE: a moved rank removes its input, and the script stages it again by `cp -u`, which skips the outdated file. The script has that open, so the removal does not go ahead.
 # Rule (limits.md): the staging leaves no trace, so the rank's removal holds. A control run has no drain, and keeps the input.
 . "$CASES/steps.bash"
-script 'echo forcing >master; cp -p master forcing.nc'
+script 'echo forcing >master; cp -p master forcing.nc; exec 7<forcing.nc'
 rank true
 move_on
 rank 'rm forcing.nc'

@@ -1,6 +1,9 @@
 # As steps.bash, for steps whose traces on the first node fit two histories.
 . "$CASES/steps.bash"
 
+# The script has the file open, so neither its removal nor its rename goes ahead, however long a step takes.
+keep_open() { script "exec 7<$1"; }
+
 # must_be_loud NAME TEST: the job ends with 125 and names the file, and the test holds on the first node.
 must_be_loud() {
   control && must_come_home

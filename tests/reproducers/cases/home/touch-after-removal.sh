@@ -2,6 +2,7 @@
 # Rule (limits.md): the task stays, and the status is 125, since restaged-in-place leaves the same traces.
 . "$CASES/tie.bash"
 script 'echo task >task; echo grid >grid'
+keep_open task
 rank true
 move_on
 rank 'rm task'

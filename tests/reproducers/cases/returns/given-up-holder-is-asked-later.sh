@@ -8,11 +8,13 @@ for node in $N0 $N1; do on $node 'mkdir run; echo finished >run/state'; done
 start_job --host "$HOSTS" -n 2 --spares 1 --node-timeout 6
 rank 0 true
 must_drain $N0 --to $N2
+exec 7<"$(path_on $N0 run/state)"
 rank 0 'rm state; echo old >output.18; sync -f .'
 await 10 has_record || fail "set-up: the job has no record"
 signal_nodes STOP $N2
 cut_off $N2
 wait $JOB
+exec 7<&-
 recover --gone $N2 || fail "set-up: recover exited $RECOVER_STATUS: $SAID"
 
 on $N0 'rm run/state; echo finished >run/state'

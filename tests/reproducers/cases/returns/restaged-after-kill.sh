@@ -7,8 +7,10 @@ on $N0 'mkdir run; cd run; echo forcing >forcing; echo grid >grid; echo used >us
 start_job -n 1 --spares 1 --rejoin manual
 rank 0 true
 control || must_drain $N0
+exec 7<"$(path_on $N0 run/forcing)" 8<"$(path_on $N0 run/grid)"
 rank 0 'rm forcing grid used; echo result >result; sync -f .'
 if control; then end_job; else kill_job; fi
+exec 7<&- 8<&-
 [[ -z ${MKFS:-} ]] || sleep 1  # such a disk has only whole seconds
 on $N0 'cd run; rm -f forcing; echo forcing >forcing; echo grid >grid'
 control || { ! recover && [[ $SAID == *run/forcing* && $SAID == *run/grid* ]]; } || fail "recover exited $RECOVER_STATUS: $SAID"
