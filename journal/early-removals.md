@@ -21,9 +21,11 @@ The return deletes the hidden files only for a store that is whole.
 
 The first form gave them their own names back in every other case. That would have shown a stale marker again at the next launch, even after the user had put the files right. They now become `NAME.before-ferry-ID`, as the return of a damaged store does with removed files.
 
+A drain discards the unchanged copy of ranks that have exited. After a rename away and back, the first node would then have lacked that name. So a store that has sent removals never counts as unchanged (`files/input-renamed-away-and-back`).
+
 ## The tests' races
 
-Many cases have a rank remove a file, and the script touch it at once. On a full machine the removal could now come first. To find them, the 159 cases with a removal or a rename ran with a pause of 4 s after each such step.
+Many cases have a rank remove a file, and the script touch it at once. On a full machine the removal could now come first. To find them, the 159 cases with a removal or a rename ran with a pause of 4 s after each such step. A run of all the cases of local files with that pause found one more of the first kind.
 
 | Cases that failed with the pause | Cause | Remedy |
 |---|---|---|

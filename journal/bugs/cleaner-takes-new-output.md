@@ -9,6 +9,6 @@ Such decoys had been rejected because a model that rotates its output would leav
 
 **Cost.** Up to 16 more inodes in each root. [The tie](decoy-outlives-its-file.md) of a decoy that outlives its file now holds for new files too. A file is unguarded until the first look after its write. A parted group, and one whose first node was replaced, have no looks, so their new files stay unguarded.
 
-**Test.** `core/cleaner-takes-new-output`.
+**Test.** `core/cleaner-takes-new-output`. `files/cleaner-passes-numbered-output` shows that the largest file gets a decoy even if numbered files have filled the list.
 
 **Found by.** An independent tester (a model).

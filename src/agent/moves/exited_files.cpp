@@ -6,6 +6,7 @@
 #include "image/files/exited_files.h"
 #include "image/local/changes.h"
 #include "image/local/departure.h"
+#include "image/local/early_list.h"
 
 namespace ferry::agent {
 
@@ -24,6 +25,9 @@ Result<std::string> find_only_copy(const image::local::Scope& scope, const Store
     if (store->can_do_without(root)) continue;
     const auto changes = FERRY_TRY(image::local::compare_with_origin(root)).changed_paths();
     if (!changes.empty()) return root.top() + "/" + changes.back();
+    // The ranks have renamed a file away and back, and the first node may have followed only once.
+    if (has_gone_ahead(FERRY_TRY(read_ledger(root)), image::local::Ahead::removals))
+      return root.top();
     // The first node has given no receipt for what was written there, and may have lost it.
     for (const auto& [path, state] : FERRY_TRY(image::local::read_origin(root))) {
       if (S_ISREG(state.mode) && state.size > 0 && state.changed >= root.record.started)

@@ -43,10 +43,10 @@ class CopiesByLineage {
   std::multimap<std::uint64_t, const EarlyCopy*> by_key_;
 };
 
-// The first node's disk may have only whole seconds.
+// The first node's disk may have only whole seconds. A list of release 0.4 has no lineages.
 bool has_missed_a_write(const EarlyCopy& copy) {
   const Duration written = copy.lineage.modified;
-  return copy.present->modified != written &&
+  return copy.lineage.generation != 0 && copy.present->modified != written &&
          copy.present->modified != std::chrono::floor<std::chrono::seconds>(written);
 }
 

@@ -114,7 +114,8 @@ void EarlyRoot::announce(const OfferedFile& file, const std::optional<FileState>
   EarlyCopy& copy = copies_.try_emplace(file.path, file.path, !file.left).first->second;
   if (here && !copy.present) {
     copy.present = here;
-    copy.lineage = {.original = identity_of(*here), .generation = generation_};
+    copy.lineage = {
+        .original = identity_of(*here), .generation = generation_, .modified = here->modified};
   }
   copy.left_bytes = file.left ? file.left->size : 0;
   copy.next = next;

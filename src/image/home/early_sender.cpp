@@ -67,7 +67,8 @@ Result<EarlySender::Look> EarlySender::look(std::span<const int> ranks) {
 
 Result<bool> EarlySender::find_news(std::span<const int> ranks) {
   if (!top_) {
-    has_offered_ = local::has_early_copies(FERRY_TRY(local::read_ledger(stored_)));
+    has_offered_ =
+        local::has_gone_ahead(FERRY_TRY(local::read_ledger(stored_)), local::Ahead::copies);
     top_ = FERRY_TRY(local::open_guarded(stored_.tree(), O_PATH | O_DIRECTORY));
   }
   walk_ = StoreWalk::of(top_.get(), stored_.record);
@@ -289,8 +290,12 @@ bool EarlySender::knows_all_of(const std::vector<local::EarlyCopy>& held) {
 
 // A node that has never answered has no copies, and is not barred on their account.
 Result<> EarlySender::send(Stream& stream) {
-  if (!has_offered_) FERRY_TRY(local::note_early_copies(stored_));
+  if (!has_offered_) FERRY_TRY(local::note_gone_ahead(stored_, local::Ahead::copies));
   has_offered_ = true;
+  if (!removed_.empty() && !has_offered_removals_) {
+    FERRY_TRY(local::note_gone_ahead(stored_, local::Ahead::removals));
+    has_offered_removals_ = true;
+  }
   FERRY_TRY(send_message(stream, stored_.record.generation));
   const auto held = FERRY_TRY(receive_each<local::EarlyCopy>(stream));
   const auto assumed = std::exchange(freed_, FERRY_TRY(receive_each<std::string>(stream)));

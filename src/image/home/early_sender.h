@@ -59,9 +59,10 @@ class EarlySender {
   local::StoredRoot stored_;
   std::function<std::uint64_t()> free_memory_bytes_;
   Fd top_;
-  StoreWalk walk_;             // the last
-  Duration answered_until_{};  // the first node has heard of all changes before this time
-  bool has_offered_ = false;   // this store, or an earlier one
+  StoreWalk walk_;                     // the last
+  Duration answered_until_{};          // the first node has heard of all changes before this time
+  bool has_offered_ = false;           // this store, or an earlier one
+  bool has_offered_removals_ = false;  // this store
   std::optional<Instant> waiting_since_;  // in vain, for the files to rest
   local::Writers writers_;
   Instant next_search_;          // for those

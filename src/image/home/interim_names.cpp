@@ -61,20 +61,21 @@ FileStates read_interim_names(const local::StoredRoot& store) {
 std::vector<std::string> give_interim_names_back(const local::StoredRoot& store) {
   const History list = load_history(interim_list_of(store));
   const Result<RealFiles> real = RealFiles::open(store.record.root);
-  const std::string tag = tag_of(store.record.job);
+  const std::string beside = '.' + tag_of(store.record.job);
+  const std::string before = ".before-" + tag_of(store.record.job);
   if (!real || !std::ranges::all_of(list.named, [&](const auto& file) {
-        return is_still_there(*real, file.first + '.' + tag, file.second) ||
+        return is_still_there(*real, file.first + beside, file.second) ||
                (is_still_there(*real, file.first, file.second) &&
                 !real->is_open(file.first, local::OpenFor::anything));
       }))
     return {};
   std::vector<std::string> paths;
   for (const auto& [path, own] : list.named) {
-    if (is_still_there(*real, path, own) && !rename_to_free_name(*real, path, path + '.' + tag)) {
+    if (is_still_there(*real, path, own) && !rename_to_free_name(*real, path, path + beside)) {
       log_warning("files: cannot rename {}: {}", path, std::strerror(errno));
       continue;
     }
-    const auto displaced = list.restored.find(path + ".before-" + tag);
+    const auto displaced = list.restored.find(path + before);
     if (displaced != list.restored.end() &&
         is_still_there(*real, displaced->first, displaced->second) &&
         !rename_to_free_name(*real, displaced->first, path))

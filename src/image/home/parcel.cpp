@@ -169,7 +169,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored, local::Decoys 
   }
   local::Ledger ledger = FERRY_TRY(local::read_ledger(stored));
   // The first node may have files that the group has since changed or removed.
-  const bool has_early_copies = local::has_early_copies(ledger);
+  const bool has_early_copies = local::has_gone_ahead(ledger, local::Ahead::copies);
   if (has_early_copies) root.has_changes = root.outdates_files = true;
   ledger.merge(ledger.news_from(present));
   for (const std::string& path : local::drop_untouched_neighbours(ledger, found))

@@ -91,6 +91,16 @@ bool is_covered(const StoredRoot& root, const FileStates& listed, const std::str
   });
 }
 
+// Of the later ones. Numbered files each have another ending, and the largest must find a place.
+void drop_smallest(const StoredRoot& root, FileStates& listed) {
+  std::set<std::pair<std::uint64_t, std::string>> by_size;
+  for (const auto& [path, state] : listed) {
+    const std::string decoy = decoy_of(root, path);
+    if (is_of_later_file(root, state) && !is_gone(decoy)) by_size.emplace(size_at(decoy), path);
+  }
+  if (!by_size.empty()) listed.erase(by_size.begin()->second);
+}
+
 Result<> write_decoys(const StoredRoot& root, const FileStates& listed) {
   const std::string draft = root.file("decoys.new");
   const Fd list = FERRY_TRY(open_guarded(draft, O_WRONLY | O_CREAT | O_TRUNC));
@@ -130,7 +140,8 @@ Result<> add_later_decoys(const StoredRoot& root, const std::vector<StateChange>
   const Fd lock = FERRY_TRY(lock_ledger(root));
   const FileStates before = read_decoys(root);
   FileStates listed = before;
-  for (const auto& [path, state] : largest_of_new_endings(changed, {})) {
+  const auto files = largest_of_new_endings(changed, {});
+  for (const auto& [path, state] : files) {
     if (is_covered(root, listed, path, state.size)) continue;
     if (listed.contains(path)) {
       imitate(root, path, 0);
@@ -141,6 +152,7 @@ Result<> add_later_decoys(const StoredRoot& root, const std::vector<StateChange>
       return is_of_later_file(root, each.second) && ending_of(each.first) == ending_of(path) &&
              !is_gone(decoy_of(root, each.first));
     });
+    if (next.size() >= 2 * decoys_max && path == files.front().first) drop_smallest(root, next);
     if (next.size() >= 2 * decoys_max || !imitate(root, path, O_CREAT)) continue;
     next[path] = state;
     listed = std::move(next);

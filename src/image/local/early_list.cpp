@@ -14,7 +14,11 @@ namespace {
 
 constexpr std::string_view early_kind = "early";
 constexpr std::string_view early_draft_kind = "draft";
-constexpr Version early_copies_line{};  // no file has these digests
+
+// No file has these digests.
+Version ledger_line_of(Ahead what) {
+  return {.state_digest = what == Ahead::copies ? 0U : 1U};
+}
 
 // As release 0.4 has written it.
 struct ListOfRelease4 {
@@ -150,14 +154,14 @@ bool is_early_copy(const std::string& root, std::uint64_t inode) {
   });
 }
 
-Result<> note_early_copies(const StoredRoot& store) {
+Result<> note_gone_ahead(const StoredRoot& store, Ahead what) {
   const Fd file = FERRY_TRY(lock_ledger(store));
-  FERRY_TRY(append_ledger(file.get(), Ledger({{early_copies_line, 2}})));
+  FERRY_TRY(append_ledger(file.get(), Ledger({{ledger_line_of(what), 2}})));
   return fsync(file.get()) == 0 ? Result<>() : fail_errno("cannot sync {}", store.file("ledger"));
 }
 
-bool has_early_copies(const Ledger& ledger) {
-  return ledger.is_removed(early_copies_line);
+bool has_gone_ahead(const Ledger& ledger, Ahead what) {
+  return ledger.is_removed(ledger_line_of(what));
 }
 
 }  // namespace ferry::image::local

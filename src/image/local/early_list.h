@@ -97,7 +97,8 @@ std::string early_draft_name(MarkId id);  // which a draft has for an instant be
 bool is_early_copy(const std::string& root, std::uint64_t inode);  // of any job
 
 // A store's ledger says whether files of the group may have gone ahead, since it follows each move.
-Result<> note_early_copies(const StoredRoot& store);
-bool has_early_copies(const Ledger& ledger);
+enum class Ahead : bool { copies, removals };
+Result<> note_gone_ahead(const StoredRoot& store, Ahead what);
+bool has_gone_ahead(const Ledger& ledger, Ahead what);
 
 }  // namespace ferry::image::local

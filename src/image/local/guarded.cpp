@@ -202,7 +202,7 @@ Result<GuardedDirectory> reach_guarded(const std::string& path,
 Result<HeldDirectory> hold_directory(const std::string& path) {
   GuardedDirectory reached = FERRY_TRY(reach_guarded(path));
   if (!reached.is_exposed) return HeldDirectory();
-  const auto place = std::make_shared<const Fd>(std::move(reached.place));
+  auto place = std::make_shared<const Fd>(std::move(reached.place));
   HeldDirectories::all().add(path, place);
   return place;
 }

@@ -7,8 +7,10 @@ on $N0 'mkdir run; echo 42 >run/result; sync -f .'
 start_job -n 1 --spares 1 --rejoin manual
 rank 0 true
 must_drain $N0
+exec 7<"$(path_on $N0 run/result)"
 rank 0 'rm result; sync -f .'
 kill_job
+exec 7<&-
 cut_off $N1
 recover --gone $N1 || fail "set-up: $SAID"
 HOSTS=$N0 start_job -n 1
