@@ -15,7 +15,7 @@ job.rank(0, "echo day 9 >restart")
 as_bob = "setpriv", "--reuid=2002", "--regid=2002", "--groups=100"
 CONTROL or site.n2.must(*as_bob, "mv", "/scratch/bob/project", "/scratch/bob/last-year", root=True)
 time.sleep(3)
-job.try_rank(0, "echo day 18 >restart", 10)
+job.try_rank(0, "echo day 18 >restart")
 status = job.end()
 recovered = site.head.ferry("recover")[0]
 found = site.n1.must("cat", "/scratch/bob/project/alice/restart").strip()

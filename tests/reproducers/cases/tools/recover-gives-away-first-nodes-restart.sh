@@ -22,9 +22,9 @@ site.n2.boot()
 statuses = [site.head.ferry("recover")[0]]
 job = start()
 for rank in 0, 1:
-    job.try_rank(rank, "cat restart", 10)
+    job.try_rank(rank, f"echo reader {rank}: $(cat restart)")
 statuses.append(job.end())
-read = [line for line in job.output().splitlines() if line.startswith("rank")]
-read == ["rank 0, day 1", "rank 1, day 9"] or fail(f"recover and the next job exit {statuses}, and its ranks read {read}")
+read = sorted(line for line in job.output().splitlines() if line.startswith("reader"))
+read == ["reader 0: rank 0, day 1", "reader 1: rank 1, day 9"] or fail(f"recover and the next job exit {statuses}, and its ranks read {read}")
 ok()
 END
