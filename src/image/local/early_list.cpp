@@ -14,7 +14,11 @@ namespace {
 
 constexpr std::string_view early_kind = "early";
 constexpr std::string_view early_draft_kind = "draft";
-constexpr Version early_copies_line{};  // no file has these digests
+
+// No file has these digests.
+Version ledger_line_of(Ahead what) {
+  return {.state_digest = what == Ahead::copies ? 0U : 1U};
+}
 
 // As release 0.4 has written it.
 struct ListOfRelease4 {
@@ -43,15 +47,20 @@ Result<Lineages> Lineages::read(const StoredRoot& store) {
   Lineages found;
   found.generation_ = store.record.generation;
   found.originals_ = FERRY_TRY(Originals::read(store)).value_or(Originals());
-  for (const auto& [path, state] : FERRY_TRY(read_states(store.file("arrived"))))
+  for (const auto& [path, state] : FERRY_TRY(read_states(store.file("arrived")))) {
     found.arrived_[identity_of(state)] = state;
+    found.names_[identity_of(state)] = digest_of(as_bytes(path));
+  }
   return found;
 }
 
 Lineage Lineages::of(const std::string& path, const FileState& now) const {
   Lineage lineage{originals_.of(path, identity_of(now)), identity_of(now), generation_,
                   now.modified};
-  if (const FileState* arrived = on_arrival(now)) lineage.on_arrival = arrived->modified;
+  if (const FileState* arrived = on_arrival(now)) {
+    lineage.on_arrival = arrived->modified;
+    lineage.name_on_arrival = names_.at(lineage.own);
+  }
   return lineage;
 }
 
@@ -145,14 +154,14 @@ bool is_early_copy(const std::string& root, std::uint64_t inode) {
   });
 }
 
-Result<> note_early_copies(const StoredRoot& store) {
+Result<> note_gone_ahead(const StoredRoot& store, Ahead what) {
   const Fd file = FERRY_TRY(lock_ledger(store));
-  FERRY_TRY(append_ledger(file.get(), Ledger({{early_copies_line, 2}})));
+  FERRY_TRY(append_ledger(file.get(), Ledger({{ledger_line_of(what), 2}})));
   return fsync(file.get()) == 0 ? Result<>() : fail_errno("cannot sync {}", store.file("ledger"));
 }
 
-bool has_early_copies(const Ledger& ledger) {
-  return ledger.is_removed(early_copies_line);
+bool has_gone_ahead(const Ledger& ledger, Ahead what) {
+  return ledger.is_removed(ledger_line_of(what));
 }
 
 }  // namespace ferry::image::local
