@@ -14,12 +14,15 @@
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
+#include "cli/keep/logins.h"
 #include "cli/keep/member_node.h"
 #include "cli/keep/other_launchers.h"
 #include "cli/keep/sweeper.h"
 #include "cli/keep/tender.h"
 #include "cli/keep/wrapped_script.h"
 #include "cli/rejoin/old_files.h"
+#include "cli/rejoin/runs_beside.h"
+#include "cli/script/hook/names.h"
 #include "cli/script/job_shape.h"
 #include "cli/script/script_environment.h"
 #include "cli/subcommands.h"
@@ -32,11 +35,11 @@ namespace {
 
 using Variables = std::map<std::string, std::string>;
 
-constexpr const char* broadcast_option = "--sbcast";
+constexpr int exit_of_failed_login = 255;  // as with ssh
 
 struct KeepArguments {
-  std::vector<std::string> command;  // a script, a step's task, or a line of sbcast
-  std::string kind;                  // the option before either of the last two
+  std::vector<std::string> command;  // a script, a step's task, or a line of sbcast or ssh
+  std::string kind;                  // the option before any but the first
   std::string first;
   std::uint32_t peers = 1;
   bool tends = false;
@@ -47,6 +50,7 @@ struct KeepArguments {
   std::optional<std::uint32_t> launcher;
   bool sweeps = false;
   std::vector<std::string> set_aside;
+  std::vector<std::string> stores;
 };
 
 Result<int> describe_resources(const std::string& path) {
@@ -137,6 +141,8 @@ Result<int> keep(const KeepArguments& options) {
   if (options.kind == scheduler::task_option) return run_beside_batch_script(options.command);
   if (options.kind == broadcast_option)
     return give_up(exit_failure, stand_in_for_sbcast(options.command).error());
+  if (options.kind == login_option)
+    return give_up(exit_of_failed_login, direct_login(options.command).and_then(become).error());
   if (!options.command.empty())
     return give_up(protocol::exit_stopped_by_ferry, run_script(options.command).error());
   if (!options.first.empty()) return keep_node(options.first, options.peers);
@@ -147,6 +153,7 @@ Result<int> keep(const KeepArguments& options) {
   if (options.sweeps) return sweep_at_end();
   if (!options.set_aside.empty())
     return set_old_files_aside(options.set_aside).map([] { return 0; });
+  if (!options.stores.empty()) return print_news_of_stores(options.stores);
   if (!options.description.empty()) return describe_resources(options.description);
   return give_up(exit_bad_usage, {"this is for Slurm to run; see 'ferry sbatch --help'"});
 }
@@ -156,7 +163,8 @@ Result<int> keep(const KeepArguments& options) {
 Action declare_keep(Syntax& syntax) {
   const auto options = std::make_shared<KeepArguments>();
   const auto take_command = [options](Syntax::Words words, const auto&) -> Result<Syntax::Words> {
-    if (words.size() > 1 && (words[0] == scheduler::task_option || words[0] == broadcast_option)) {
+    if (words.size() > 1 && (words[0] == scheduler::task_option || words[0] == broadcast_option ||
+                             words[0] == login_option)) {
       options->kind = words.front();
       words.erase(words.begin());
     }
@@ -181,6 +189,8 @@ Action declare_keep(Syntax& syntax) {
   syntax.flag("--sweep", options->sweeps, "Cancel the script's requests for nodes when it ends");
   syntax.option("--set-aside", "HEX", options->set_aside,
                 "Hide the local files that a script's earlier stays have left");
+  syntax.option("--compare-store", "DIR", options->stores,
+                "Print whether a running job has local files that this node lacks");
   return [options] { return keep(*options); };
 }
 

@@ -3,6 +3,7 @@
 #include "agent/kept_release.h"
 #include "base/core_dumps.h"
 #include "base/installation.h"
+#include "cli/script/script_environment.h"
 #include "cli/subcommands.h"
 #include "protocol/release.h"
 #include "scheduler/submission.h"
@@ -12,6 +13,7 @@ int main(int count, char** arguments) {
   ferry::forbid_core_dumps();  // a core would hold keys
   ferry::set_copy_of_installation(
       ferry::agent::kept_release_directory(ferry::protocol::release_name()));
+  remove_program_hook();
   const sigset_t none{};
   pthread_sigmask(SIG_SETMASK, &none, nullptr);  // the caller may have blocked SIGCHLD or SIGTERM
   const std::vector<Subcommand> subcommands = {

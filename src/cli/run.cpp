@@ -436,6 +436,7 @@ Result<int> try_launch(const RunArguments& options, Plan plan, const LogOptions&
       launch_and_follow(options, std::move(plan), std::move(*log), seats, then);
   if (then) then();
   if (exit_status == protocol::exit_stopped_by_ferry) seats.end_script_if_node_is_lost();
+  if (exit_status) seats.end_script_if_files_were_missed();
   if (options.hand_back && !is_stand_in(options)) warn_of_outdated_variables();
   log_info("launcher exits with status {}", exit_status.value_or(protocol::exit_stopped_by_ferry));
   return exit_status;
@@ -461,7 +462,7 @@ int run(RunArguments& options) {
   std::optional<Logging> logging;
   for (TakenSeats taken; plan; plan = plan_job(options)) {
     HeldSeats held;
-    const Result<bool> is_held = held.hold(plan->spec);
+    const Result<bool> is_held = held.hold(plan->spec, is_stand_in(options) && !options.detach);
     if (!is_held) return give_up(protocol::exit_stopped_by_ferry, is_held.error());
     if (!*is_held) {
       say("a node has changed hands during the launch, which therefore begins again");

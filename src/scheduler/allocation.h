@@ -13,9 +13,10 @@ namespace ferry::scheduler {
 bool in_allocation();
 std::string own_allocation();  // this and the next are empty outside one
 std::string own_node_name();
-bool has_task_count();  // whether the user has asked for a number of tasks
-bool in_step();         // and not in the batch script itself
-int restart_count();    // how often the job has been requeued
+bool has_task_count();               // whether the user has asked for a number of tasks
+bool in_step();                      // and not in the batch script itself
+std::optional<int> pid_of_script();  // for the batch script's own processes
+int restart_count();                 // how often the job has been requeued
 
 // For the program that srun runs before a step's tasks.
 constexpr const char* step_prolog_variable = "SLURM_PROLOG";
@@ -32,6 +33,9 @@ struct AllocatedNode {
 };
 // Those that have left the allocation are among them, where they were.
 Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_cpus_per_task);
+
+// How many tasks srun starts on each node at most, if the job limits those on a core. Blocks.
+std::map<std::string, std::uint32_t> find_tasks_that_cores_hold();
 
 // Empty unless the allocation is heterogeneous. All else here is about its first component.
 using Component = std::vector<AllocatedNode>;

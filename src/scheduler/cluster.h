@@ -14,6 +14,7 @@ struct NodeState {
   bool is_draining = false;    // it is to get no further job
   bool is_failing = false;     // it is expected to fail soon
   bool awaits_reboot = false;  // the scheduler reboots it once no allocation has it
+  bool is_silent = false;      // it has not answered, as for some time after the controller's start
   std::string text;            // only for people
 };
 
@@ -22,6 +23,7 @@ template <class T>
 using ByNode = std::map<std::string, T>;
 Question<ByNode<NodeState>> states_of(std::span<const std::string> nodes);
 Question<ByNode<std::string>> addresses_of(std::span<const std::string> nodes);
+Question<ByNode<std::uint32_t>> cpus_of_each_core(std::span<const std::string> nodes);
 
 NodeState parse_state(std::string_view text);
 

@@ -21,6 +21,10 @@ struct JobFacts {
 Result<JobFacts> facts_of_job(const std::string& allocation);
 JobFacts parse_job_facts(std::string_view description);
 
+// Whether Slurm would have requeued the first allocation, had it had that member's node: the node
+// has failed, and the job may be requeued.
+Result<bool> is_requeue_due(const std::string& first, const std::string& member);
+
 // These terms, but a request on them gets none of those nodes.
 std::string without_nodes(const std::string& terms, const std::set<std::string>& nodes);
 

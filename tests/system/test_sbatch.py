@@ -108,8 +108,8 @@ def submit_before_a_rival(site, commands):
     return user, job, rival
 
 
-def queue_rival(site):
-    return site.command("sbatch", "--parsable", "-wn1", "--exclusive", "-o/dev/null", "--wrap",
+def queue_rival(site, *options):
+    return site.command("sbatch", "--parsable", "-wn1", "--exclusive", "-o/dev/null", *options, "--wrap",
                         "sleep infinity").ok().stdout.strip()
 
 
@@ -133,6 +133,74 @@ def test_a_script_gives_no_node_to_jobs_that_it_cannot_see(ferry):
     assert rival in site.jobs("-t", "pending")
     expect_end(site, user, job, "COMPLETED 0:0")
     assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n" and "whether other jobs wait" in user.read("err")
+
+
+def test_a_script_whose_nodes_go_to_other_jobs_keeps_them_at_its_next_start(ferry):
+    """The rival is held while ferry looks at the queue, and released just before the job shrinks."""
+    site = ferry.own(SharedSite(ferry, 2))
+    (user,) = site.users
+    rival = queue_rival(site, "--hold")
+    user.command("mkdir", "bin").ok()
+    user.write("bin/sbatch", """#!/bin/sh
+        case $* in *--test-only*) touch $HOME/looked; until [ -e $HOME/go ]; do sleep 0.1; done;; esac
+        exec /usr/bin/sbatch "$@"\n""")
+    _, job = submit(site, f"set -e; PATH=$FERRY_STAND_INS:$HOME/bin:$PATH; {STAGE}; {FETCH}")
+    wait_until((user.home / "looked").exists, "ferry to have looked at the queue")
+    site.command("scontrol", "release", rival).ok()
+    (user.home / "go").touch()
+    wait_until(lambda: rival in site.jobs("-t", "running"), "the older job to get n1")
+    site.command("scontrol", "requeue", job).ok()  # as ferry does after 15 minutes
+    wait_until(lambda: job in site.jobs("-t", "pending"), "the job to be requeued")
+    site.command("scontrol", "update", f"JobId={job}", "StartTime=now").ok()
+    site.command("scancel", rival).ok()
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n" and "other jobs wait" in user.read("err")
+
+
+@pytest.mark.parametrize("options, outcome", [([], "COMPLETED"), (["--no-requeue"], "CANCELLED")])
+def test_a_job_whose_node_fails_is_requeued_as_under_sbatch(ferry, options, outcome):
+    site = ferry.own(SharedSite(ferry, 3))
+    user, job = submit(site, f"{STAGE}; {PAUSE}; {FETCH}", "--script-partition=service", "--open-mode=append",
+                       *options)
+    wait_until((user.home / "paused").exists, "the script to pause")
+    site.power_off("n1")
+    site.set_state("n1", "DOWN")
+    (user.home / "stop").touch()
+    wait_until(lambda: job not in site.jobs("-t", "running,completing"), "the job to stop")
+    assert not user.read("fetched")
+    if not options:
+        site.boot("n1")
+        site.command("scontrol", "update", f"JobId={job}", "StartTime=now").ok()
+    assert wait_until(lambda: site.outcome_of(job), "the job's end").startswith(outcome), user.read("err")
+    assert user.read("fetched") == ("" if options else "0 n0\n1 n0\n2 n1\n3 n1\n")
+    wait_until(lambda: not site.jobs(), "no allocation to be left")
+
+
+@pytest.mark.parametrize("killed", ["the tender", "its parent too"])
+def test_a_tender_that_dies_is_started_again(ferry, killed):
+    site = ferry.own(SharedSite(ferry, 3))
+    user, job = submit(site, f"""set -e; {STAGE}; touch staged; until [ -e go ]; do sleep 0.2; done
+        {SPLIT if killed == "its parent too" else ""}
+        {PAUSE}; {FETCH}""")
+    wait_until((user.home / "staged").exists, "the first step")
+    tenders = parents_of_tenders(site)
+    assert len(tenders) == 2
+    send_signal([pid for pid, parent in sorted(tenders.items(), key=lambda each: each[1] in tenders)
+                 if parent in tenders or killed == "its parent too"], signal.SIGKILL)
+    wait_until(lambda: set(parents_of_tenders(site)) != set(tenders), "the tender's end")
+    (user.home / "go").touch()
+    wait_until((user.home / "paused").exists, "the script to pause")
+    let_owner_take(site, "n1")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n2\n3 n2\n" and "has died, and runs again" in user.read("err")
+
+
+def parents_of_tenders(site):
+    """A child that is about to start a command looks like its parent, and so does not count."""
+    listing = site.command("ps", "-o", "pid=,ppid=,args=", "-p", ",".join(map(str, site.processes_on("n0")))).stdout
+    parents = {int(line.split()[0]): int(line.split()[1]) for line in listing.splitlines()
+               if line.endswith("keep --tend")}
+    return {pid: parent for pid, parent in parents.items() if parents.get(parent) not in parents}
 
 
 @pytest.mark.parametrize("loss", ["between runs", "while crowded"])

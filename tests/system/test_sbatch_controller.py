@@ -4,7 +4,7 @@ import signal
 import time
 
 import pytest
-from test_sbatch import FETCH, HEADER, MODEL, STAGE, await_model, expect_end, let_owner_take
+from test_sbatch import FETCH, HEADER, MODEL, PAUSE, STAGE, await_model, expect_end, let_owner_take, submit
 from test_sbatch import pytestmark  # noqa: F401
 
 from harness import FERRY, wait_until
@@ -62,14 +62,8 @@ def test_each_kind_of_command_fails_once(ferry, where, effect):
     expect_to_survive_preemption(site, user, job)
 
 
-REFUSES_STEPS = pytest.mark.xfail(strict=True, raises=AssertionError,
-                                  reason="Slurm 22.05 then finds no memory for a step of the job that has shrunk")
-
-
-@pytest.mark.parametrize("fault, command", [
-    ("stall", "scontrol show job"), ("stall", "sbatch --parsable"), ("stall", "scontrol update"),
-    ("restart", "scontrol show job"), pytest.param("restart", "sbatch --parsable", marks=REFUSES_STEPS),
-    pytest.param("restart", "scontrol update", marks=REFUSES_STEPS)])
+@pytest.mark.parametrize("command", ["scontrol show job", "sbatch --parsable", "scontrol update"])
+@pytest.mark.parametrize("fault", ["stall", "restart"])
 def test_the_controller_is_away_for_longer_than_a_command_waits(ferry, command, fault):
     site = ferry.own(Site(ferry, 3, settings="MessageTimeout=3"))
     user, job = submit_with_commands(site, f"""
@@ -87,6 +81,19 @@ def test_the_controller_is_away_for_longer_than_a_command_waits(ferry, command, 
     else:
         send_signal([site.controller.pid], signal.SIGCONT)
     expect_to_survive_preemption(site, user, job)
+
+
+def test_a_launch_just_after_a_restart_waits_until_the_controller_has_heard_from_the_nodes(ferry):
+    site = ferry.own(Site(ferry, 2))
+    user, job = submit(site, f"set -e; {STAGE}; {PAUSE}; {FETCH}")
+    wait_until((user.home / "paused").exists, "the script to pause")
+    send_signal([site.controller.pid], signal.SIGTERM)
+    site.controller.wait()
+    (user.home / "stop").touch()
+    site.log_in("slurmctld", "-D")
+    wait_until(lambda: site.command("squeue").status == 0, "the controller to answer")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n"
 
 
 def test_the_users_defaults_for_sbatch_do_not_reach_the_requests(ferry):

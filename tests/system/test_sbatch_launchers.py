@@ -62,6 +62,52 @@ def test_sbcast_after_a_move_reaches_every_node(ferry):
     assert user.read("fetched") == "n0\nn0\nn2\nn2\n"
 
 
+def test_slurms_own_sbcast_in_a_helper_reaches_every_node(ferry):
+    site = ferry.own(SharedSite(ferry, 2))
+    site.users[0].write("helper", "echo new >input; /usr/bin/sbcast -f input $SCRATCH/a\n"
+                                  "PATH=/usr/bin sbcast -f input $SCRATCH/b")
+    user, job = submit(site, """set -e; srun sh -c 'echo old | tee $SCRATCH/a >$SCRATCH/b'; squeue -h >queue
+        sh helper; srun sh -c 'cat $SCRATCH/a $SCRATCH/b; echo $LD_PRELOAD >>preloaded' >fetched""")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "new\n" * 8 and "ferry-" in user.read("queue")
+    assert "libferry-script" not in user.read("preloaded")
+
+
+def submit_with_logins(site, commands):
+    """The helper's ssh only prints its arguments."""
+    (user,) = site.users
+    user.command("cp", "/bin/echo", "ssh").ok()
+    user.write("helper", "for host in user@n1 n0 gateway; do ./ssh -qp 22 -l n1 $host cat n1; done >logins")
+    return submit(site, commands)
+
+
+def test_a_login_follows_a_node_to_its_new_machine(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    user, job = submit_with_logins(site, f"set -e; {STAGE}; {PAUSE}; {FETCH}; sh helper")
+    await_pause(user)
+    let_owner_take(site, "n1")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("logins") == "".join(f"-qp 22 -l n1 {host} cat n1\n" for host in ("user@n2", "n0", "gateway"))
+
+
+def test_a_login_before_the_first_launch_keeps_the_job_whole(ferry):
+    site = ferry.own(SharedSite(ferry, 2))
+    user, job = submit_with_logins(site, f"set -e; sh helper; {STAGE}; squeue -ho %D >queue")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("queue") == "2\n" and "has logged in to n1" in user.read("err") and "@n1" in user.read("logins")
+
+
+def test_the_hook_disturbs_no_sanitizer_preload_or_container(ferry):
+    site = ferry.own(SharedSite(ferry, 2))
+    (user,) = site.users
+    user.write("main.c", "int main(void) { return 0; }")
+    user.command("sh", "-c", "gcc -fsanitize=address -o checked main.c && cp /usr/bin/printenv apptainer").ok()
+    user.write("job", f"""{HEADER}set -e; ASAN_OPTIONS=detect_leaks=0 ./checked
+        LD_PRELOAD=libm.so.6:$LD_PRELOAD:libdl.so.2 ./apptainer LD_PRELOAD""")
+    expect_end(site, user, user.ferry_sbatch("job"), "COMPLETED 0:0")
+    assert user.read("out").replace(":", " ").split() == ["libm.so.6", "libdl.so.2"] and user.read("err") == ""
+
+
 def test_files_of_sbcast_before_the_first_launch_move_out_with_their_node(ferry):
     site = ferry.own(SharedSite(ferry, 3))
     user, job = submit(site, f"set -e; sbcast job $SCRATCH/input; {MODEL}; srun cmp $SCRATCH/input job")

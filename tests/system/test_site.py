@@ -1,6 +1,8 @@
 """A shared site: users run unchanged scripts while owners, DRAINs and time limits take their nodes.
 
 `make site` runs the long form, in which as many nodes are taken at once as there are free ones.
+There, all users but the first also have a step beside the model and a task that ends early, and some run two jobs
+that share nodes.
 """
 
 import os
@@ -20,13 +22,13 @@ pytestmark = [pytest.mark.skipif(os.geteuid() != 0, reason="slurmd and network n
 NODES_PER_JOB, FREE_NODES = 2, 2
 
 SCRIPT = """#!/bin/bash
-#SBATCH --nodes={nodes} --ntasks-per-node=1 --exclusive --time=60
+#SBATCH --nodes={nodes} --ntasks-per-node=1 --time=60
 #SBATCH --output=out-%j --error=err-%j
 set -e
 export WORK=$SCRATCH/$SLURM_JOB_ID
 srun sh -c 'mkdir $WORK; cd $WORK; echo input $SLURM_PROCID >restart0; echo mesh $SLURM_PROCID >mesh'
 for segment in 1 2 3; do
-    mpirun -np $SLURM_NTASKS ./segment $segment
+    {runs}
     echo segment $segment is done
     sleep 2
 done
@@ -34,6 +36,12 @@ mkdir results-$SLURM_JOB_ID
 srun sh -c 'cp -r $WORK results-$0/$SLURM_PROCID; rm -r $WORK' $SLURM_JOB_ID
 exit 3
 """
+
+MODEL_ALONE = "mpirun -np $SLURM_NTASKS ./segment $segment"
+MODEL_AND_STEPS = f"""srun --overlap sh -c 'sleep 2; echo beside $0 >>$WORK/notes' $segment &
+    {MODEL_ALONE}
+    wait $!
+    srun sh -c 'echo task $0 >>$WORK/notes; sleep $((3 * (SLURM_PROCID == $0 % 2)))' $segment"""
 
 SEGMENT = """#!/bin/sh
 set -e
@@ -83,20 +91,24 @@ def take(site, cause, wipes, node, member):
 
 def test_every_script_ends_as_it_does_without_ferry(ferry, request, record_property):
     users, takes, seed = (request.config.getoption(f"--site-{name}") for name in ("users", "takes", "seed"))
-    site = ferry.own(SharedSite(ferry, users * NODES_PER_JOB + FREE_NODES, users, hardware="CPUs=1"))
-    for user in site.users:
-        user.write("job", SCRIPT.format(nodes=NODES_PER_JOB))
-        user.write("segment", SEGMENT.format(model=example("traffic"), steps=300))
+    jobs_of_users = [2 if index % 4 == 1 else 1 for index in range(users)]
+    site = ferry.own(SharedSite(ferry, sum(jobs_of_users) * NODES_PER_JOB + FREE_NODES, users,
+                                hardware=f"CPUs={max(jobs_of_users)}"))
     first = site.users[0]
-    expected = result_of(site, first, first.command("sbatch", "--parsable", "job").ok().stdout.strip())
-    assert expected[0] == "FAILED 3:0" and len(expected[2]) == 3 * NODES_PER_JOB, (expected, site.errors())
+    for user in site.users:
+        user.write("job", SCRIPT.format(nodes=NODES_PER_JOB, runs=MODEL_ALONE if user is first else MODEL_AND_STEPS))
+        user.write("segment", SEGMENT.format(model=example("traffic"), steps=300))
+    results = {}
+    for user, files in zip(site.users, (3, 4)):
+        results[user] = result_of(site, user, user.command("sbatch", "--parsable", "job").ok().stdout.strip())
+        assert results[user][0] == "FAILED 3:0" and len(results[user][2]) == files * NODES_PER_JOB, site.errors()
     enough = Event()
 
-    def use_site(user):
-        count = 0
+    def use_site(user, options):
+        count, expected = 0, results[first if user is first else site.users[1]]
         try:
             while not enough.is_set():
-                job = user.ferry_sbatch("--script-partition=service", "job")
+                job = user.ferry_sbatch("--script-partition=service", *options, "job")
                 assert result_of(site, user, job) == expected, user.read(f"err-{job}")
                 count += 1
         finally:
@@ -124,8 +136,9 @@ def test_every_script_ends_as_it_does_without_ferry(ferry, request, record_prope
         being_taken.remove(victim[0])
         print(f"take {number + 1}: {cause} of {victim[0]}, free after {seconds:.0f} s", flush=True)
 
-    with ThreadPoolExecutor(users) as pool, ThreadPoolExecutor(min(users, FREE_NODES)) as takers:
-        scripts = [pool.submit(use_site, user) for user in site.users]
+    with ThreadPoolExecutor(sum(jobs_of_users)) as pool, ThreadPoolExecutor(min(users, FREE_NODES)) as takers:
+        scripts = [pool.submit(use_site, user, ["--exclusive"] if jobs == 1 else [])
+                   for user, jobs in zip(site.users, jobs_of_users) for _ in range(jobs)]
         try:
             list(takers.map(take_one, range(takes)))
         finally:

@@ -89,9 +89,8 @@ Fd take_turn_at(const std::string& node, const std::string& root) {
 }
 
 Inbox::Address with_surroundings(Inbox::Address address, const std::string& self) {
-  constexpr const char* subject = ".news";
-  const std::string writer = address.tenure.serves_script ? "borrowed" : address.first_node;
-  address.news_prefix = record_path(address.job, writer, subject);
+  const std::string writer = address.tenure.serves_script ? borrowed_writer : address.first_node;
+  address.news_prefix = record_path(address.job, writer, news_extension);
   address.find_others_news_prefixes = [own = address.job, writer,
                                        here = address.first_node](const std::string& node) {
     std::vector<std::string> prefixes;
@@ -102,7 +101,7 @@ Inbox::Address with_surroundings(Inbox::Address address, const std::string& self
       if (store.first_node == node) away.insert(store.job);
     }
     for (const JobId job : away) {
-      if (job != own) prefixes.push_back(record_path(job, writer, subject));
+      if (job != own) prefixes.push_back(record_path(job, writer, news_extension));
     }
     return prefixes;
   };

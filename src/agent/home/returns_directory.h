@@ -7,6 +7,11 @@
 
 namespace ferry::agent::home {
 
+// Of what other jobs have brought to a node; see image/home/news.h. A script's machines share one
+// writer, since its files go from each to the next.
+constexpr const char* news_extension = ".news";
+constexpr const char* borrowed_writer = "borrowed";
+
 Result<std::vector<std::string>> list_files(std::optional<JobId> job, std::string_view extension);
 
 // One for each job, from those of all its writers. A file that cannot be read is an error in the

@@ -45,27 +45,10 @@ bool has_launch(const ScriptLine& line) {
   return line.names(launchers) || line.names("ferry");
 }
 
-bool has_background_command(const ScriptLine& line) {
-  const std::string text = fmt::format(" {} ", line.text);
-  for (std::size_t at = 0; (at = text.find('&', at + 1)) != text.npos;) {
-    if (!is_one_of(text.substr(at - 1, 1), "& > < |") && !is_one_of(text.substr(at + 1, 1), "& >"))
-      return true;
-  }
-  return false;
-}
-
-// Runs that move get a copy each of their node's files, and a machine with another name. That is
-// the price of a preemption, and too high for a move that nobody has asked for.
-const char* find_reason_not_to_move(std::string_view script) {
-  for (const ScriptLine& line : commands_in(script)) {
-    if (has_background_command(line) || line.names("parallel xargs fork") ||
-        line.contains("Popen Thread Pool"))
-      return "runs commands side by side";
-    if (line.contains("NODELIST hostname nodelist") ||
-        (has_launch(line) && (line.contains("-host -machinefile") || line.names("-w -H"))))
-      return "uses the names of its nodes";
-  }
-  return nullptr;
+// A node that moves out has another name from then on.
+bool uses_names_of_nodes(const ScriptLine& line) {
+  return line.contains("NODELIST hostname nodelist") ||
+         (has_launch(line) && (line.contains("-host -machinefile") || line.names("-w -H")));
 }
 
 // A function or a subshell does not inherit the trap that keeps the stand-ins first in bash.
@@ -91,9 +74,7 @@ std::optional<std::string_view> find_other_launcher(const ScriptLine& line,
   for (const std::string_view word : line.words) {
     const std::string_view name = word.substr(word.rfind('/') + 1);
     const bool bypasses = name != word || others.contains(std::string(name));
-    if (is_one_of(name, without_stand_in) ||
-        (bypasses && (is_one_of(name, launchers) || name == "sbcast")))
-      return word;
+    if (is_one_of(name, without_stand_in) || (bypasses && is_one_of(name, launchers))) return word;
   }
   return std::nullopt;
 }
@@ -125,7 +106,6 @@ const char* find_reason_to_move_out(const SplitFacts& facts) {
 
 SplitPlan judge_script(std::string_view script, const std::set<std::string>& other_launchers) {
   const bool is_bash = ScriptLine{script.substr(0, script.find('\n'))}.contains("bash");
-  SplitPlan plan;
   bool has_launched = false;
   const std::vector<ScriptLine> lines = commands_in(script);
   if (std::ranges::count_if(lines, has_launch) > 1 && changes_path_for_launch_in_block(lines))
@@ -135,11 +115,9 @@ SplitPlan judge_script(std::string_view script, const std::set<std::string>& oth
       return {stays_whole, fmt::format("the script runs {}, which is not ferry's", *word)};
     if (const char* need = has_launched ? find_need_after_launch(line, is_bash) : nullptr)
       return {stays_whole, fmt::format("the script {}", need)};
-    if (line.names("scp rsync") && line.contains(":"))
-      plan = {moves_out, "the script may have put files on its nodes"};
     has_launched |= has_launch(line);
   }
-  return plan;
+  return {};
 }
 
 SplitPlan plan_split(const SplitFacts& facts) {
@@ -154,10 +132,10 @@ SplitPlan plan_split(const SplitFacts& facts) {
   if (facts.has_other_steps) return {stays_whole, "another step runs on its nodes"};
   SplitPlan plan = judge_script(facts.script, facts.other_launchers);
   const char* reason = find_reason_to_move_out(facts);
-  if (plan.way == in_place && reason != nullptr) plan = {moves_out, reason};
-  if (const char* bar = plan.way == moves_out ? find_reason_not_to_move(facts.script) : nullptr)
-    return {stays_whole, fmt::format("{}, and the script {}", plan.reason, bar)};
-  return plan;
+  if (plan.way == stays_whole || reason == nullptr) return plan;
+  if (std::ranges::any_of(commands_in(facts.script), uses_names_of_nodes))
+    return {stays_whole, fmt::format("{}, and the script uses the names of its nodes", reason)};
+  return {moves_out, reason};
 }
 
 }  // namespace ferry::cli

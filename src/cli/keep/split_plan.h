@@ -30,8 +30,8 @@ struct SplitFacts {
 };
 SplitPlan plan_split(const SplitFacts& facts);
 
-// What in a script would bypass the stand-ins. A text cannot prove that nothing does, so this only
-// ever keeps a job from a split, and the hook on srun catches the rest.
+// What in a script would fail after a split. A text proves nothing, so this guards no result. It
+// only spares a job the loud end that the hooks would give it.
 SplitPlan judge_script(std::string_view script, const std::set<std::string>& other_launchers);
 
 }  // namespace ferry::cli

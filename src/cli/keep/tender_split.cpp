@@ -1,6 +1,7 @@
 // How the tender begins: it decides the job's shape, and splits the job.
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -31,6 +32,12 @@ Result<bool> has_steps_on(const std::string& first, const std::set<std::string>&
   });
 }
 
+Result<std::string> text_of_script(const std::string& first) {
+  const std::string text = FERRY_TRY(scheduler::script_of(first));
+  const Result<WrappedScript> wrapped = unwrap(text);
+  return wrapped ? wrapped->text : text;
+}
+
 // A large array must cost the controller little, so nothing is asked that cannot change the plan.
 Result<SplitFacts> survey(const std::string& first, const ShapeNote& note) {
   SplitFacts facts{.job = FERRY_TRY(scheduler::facts_of_job(first)),
@@ -40,8 +47,7 @@ Result<SplitFacts> survey(const std::string& first, const ShapeNote& note) {
   for (const auto& node : scheduler::own_nodes(std::nullopt).value_or(scheduler::Component()))
     facts.listed_nodes.insert(node.name);
   if (plan_split(facts).way == SplitPlan::Way::stays_whole) return facts;
-  facts.script = FERRY_TRY(scheduler::script_of(first));
-  if (const Result<WrappedScript> wrapped = unwrap(facts.script)) facts.script = wrapped->text;
+  facts.script = FERRY_TRY(text_of_script(first));
   std::set<std::string> others = facts.job.nodes;
   others.erase(scheduler::own_node_name());
   if (others.empty()) return facts;
@@ -119,6 +125,24 @@ Result<Tender> request_all_nodes(ShapeNote& note, Fd& errors) {
   return tender;
 }
 
+// All that a tender knows is in Slurm's queue and in the script's notes.
+Result<Tender> take_over(ShapeNote&, Fd& errors) {
+  const std::string first = scheduler::own_allocation();
+  errors = open_errors(FERRY_TRY(scheduler::facts_of_job(first)).error_file);
+  return Tender::make(find_warning(FERRY_TRY(text_of_script(first))));
+}
+
+// Each tender begins as a copy of this process.
+void keep_tending(Tender& tender) {
+  for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
+    const pid_t child = fork();
+    if (child <= 0) return tender.tend();
+    int status = 0;
+    if (TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) < 0 || !WIFSIGNALED(status)) return;
+    say("`ferry keep --tend` has died, and runs again");
+  }
+}
+
 std::optional<Tender> begin_tending() {
   Result<ShapeNote> read = ShapeNote::read(Fd(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)));
   dup2(STDOUT_FILENO, STDIN_FILENO);
@@ -126,12 +150,17 @@ std::optional<Tender> begin_tending() {
   ShapeNote& note = *read;
   const bool has_own_node = !scheduler::allocation_of_ferry_sbatch().empty();
   Fd errors;
-  Result<Tender> tender = (has_own_node ? request_all_nodes : split_job)(note, errors);
+  const auto begin = !note.is_undecided() ? take_over
+                     : has_own_node       ? request_all_nodes
+                                          : split_job;
+  Result<Tender> tender = begin(note, errors);
   if (tender) {
     dup2(errors.get(), STDERR_FILENO);
     return std::move(*tender);
   }
-  if (has_own_node) {
+  if (begin == take_over) {
+    say("a node that Slurm takes between two runs may end the job: {}", tender.error().message);
+  } else if (has_own_node) {
     say("{}", tender.error().message);
     if (const Result<> noted = note.write(Shape::whole); !noted) say("{}", noted.error().message);
   } else {
@@ -151,7 +180,7 @@ Result<int> tend_script() {
   const pid_t child = fork();
   if (child < 0) return fail_errno("cannot start a process");
   if (child > 0) return 0;
-  if (std::optional<Tender> tender = begin_tending()) tender->tend();
+  if (std::optional<Tender> tender = begin_tending()) keep_tending(*tender);
   return 0;
 }
 

@@ -96,6 +96,26 @@ Result<std::vector<Host>> allocated_hosts(Ports ports,
   return hosts;
 }
 
+// What a node's cores cannot hold goes to the others, as under srun.
+void keep_tasks_within_cores(std::vector<Host>& hosts) {
+  const std::map<std::string, std::uint32_t> most = scheduler::find_tasks_that_cores_hold();
+  const auto is_known = [&](const Host& host) {
+    return host.usual_ranks && most.contains(host.name);
+  };
+  if (!std::ranges::all_of(hosts, is_known)) return;
+  const auto room_on = [&](const Host& host) {
+    return std::int64_t{std::min(most.at(host.name), host.slots.value_or(0))} - *host.usual_ranks;
+  };
+  for (Host& full : hosts) {
+    while (*full.usual_ranks > most.at(full.name)) {
+      Host& roomiest = *std::ranges::max_element(hosts, {}, room_on);
+      if (room_on(roomiest) <= 0) return;
+      ++*roomiest.usual_ranks;
+      full.slots = --*full.usual_ranks;
+    }
+  }
+}
+
 Result<std::vector<Host>> read_shares(const scheduler::Shares& shares, Ports ports) {
   std::string lines;
   for (const auto& [host, slots] : shares) lines += fmt::format("{} slots={}\n", host, slots);
@@ -109,8 +129,10 @@ Result<std::vector<Host>> unnamed_hosts(const RunOptions& options, Ports ports,
   if (options.stand_ins) return std::vector<Host>();
   if (scheduler::in_allocation()) {
     const bool is_step = options.dialect == Dialect::srun && options.parts.size() == 1;
-    return allocated_hosts(
-        ports, is_step ? options.parts[0].mapping.binding.units_per_rank : std::nullopt);
+    std::vector<Host> hosts = FERRY_TRY(allocated_hosts(
+        ports, is_step ? options.parts[0].mapping.binding.units_per_rank : std::nullopt));
+    if (is_step) keep_tasks_within_cores(hosts);
+    return hosts;
   }
   if (const std::string file = default_host_file(options); !file.empty()) {
     return read_host_file(file, ports);

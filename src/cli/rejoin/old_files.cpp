@@ -184,7 +184,8 @@ void note_files_taken_along(const protocol::JobSpec& spec, const std::string& ma
                             const std::string& role) {
   const std::string& first = spec.agents.allocation;
   for (const std::string& path : spec.declared.same_everywhere) {
-    if (!append_allocation_note(first, same_everywhere_note, path)) return;
+    if (const Result<> noted = append_allocation_note(first, same_everywhere_note, path); !noted)
+      return say("cannot record which files have left {}: {}", machine, noted.error().message);
   }
   append_old_files(first, fmt::format("left {} {} {}", machine, role, unix_time() / 1ms));
 }
@@ -225,7 +226,10 @@ bool clear_old_files(const std::string& first, const scheduler::Member& member,
       "aside: {}",
       member.node, output.error().message);
   append_old_files(first, member.node);
-  std::ignore = scheduler::end_allocations({member.allocation});
+  if (const Result<> ended =
+          scheduler::patiently([&] { return scheduler::end_allocations({member.allocation}); });
+      !ended)
+    say("cannot give {} back: {}", member.node, ended.error().message);
   return false;
 }
 

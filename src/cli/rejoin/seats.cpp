@@ -13,11 +13,14 @@
 #include "base/timeouts/rejoin.h"
 #include "cli/rejoin/old_files.h"
 #include "cli/rejoin/role_files.h"
+#include "cli/rejoin/runs_beside.h"
 #include "cli/script/job_shape.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 #include "scheduler/node_variables.h"
+#include "scheduler/split.h"
 #include "scheduler/steps.h"
+#include "scheduler/submission.h"
 
 namespace ferry::cli {
 namespace {
@@ -53,8 +56,23 @@ Result<ScriptFiles> read_patiently(const std::string& first) {
 
 Error cancel_for_loss(const std::string& first, const std::string& name,
                       const ScriptFiles::Role& role) {
+  const bool requeues =
+      may_lack_no_kill && scheduler::is_requeue_due(first, role.files.holder.allocation) == true;
   return cancel_script(
-      first, {describe_obstacle(name, role) + ". A run without them could give a wrong result"});
+      first, {describe_obstacle(name, role) + ". A run without them could give a wrong result"},
+      requeues);
+}
+
+// A store that has news keeps them, so it is not read again.
+bool must_await_run(const ScriptFiles& script, const std::string& name) {
+  static std::set<std::pair<std::string, std::set<JobId>>> with_news;
+  std::set<JobId> runs;
+  for (const auto& store : script.rules(name).stores_away(true)) runs.insert(store.run);
+  stop_abandoned_runs(script, name);
+  if (with_news.contains({name, runs})) return true;
+  const StoreNews news = find_news_of_stores(script, name);
+  if (news == StoreNews::some) with_news.emplace(name, runs);
+  return news != StoreNews::none;
 }
 
 // Empty if the launch can go on. A role whose files are lost ends the script.
@@ -68,7 +86,8 @@ Result<std::string> find_awaited(const protocol::JobSpec& spec, const ScriptFile
     const bool needs_files = with_ranks.contains(node.name);
     if (needs_files && role.start == Start::never)
       return tl::unexpected(cancel_for_loss(spec.agents.allocation, node.name, role));
-    if (needs_files && role.start == Start::after_run) run = role.run;
+    if (needs_files && role.start == Start::after_run && must_await_run(script, node.name))
+      run = role.run;
     if (role.member == nullptr || role.member->node.empty() ||
         !clear_old_files(spec.agents.allocation, *role.member))
       roles.push_back(node.name);
@@ -78,35 +97,32 @@ Result<std::string> find_awaited(const protocol::JobSpec& spec, const ScriptFile
   return roles.empty() ? "" : "Slurm to give a node in place of " + compress_hostlist(roles);
 }
 
+// Slurm refuses a step on such a node, and may give a want of memory as the reason.
+Result<std::string> find_silent_machines(const protocol::JobSpec& spec, const ScriptFiles& script) {
+  std::vector<std::string> machines;
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    const scheduler::Member* member = script.role(node.name).member;
+    machines.push_back(member != nullptr ? member->node : node.name);
+  }
+  auto states = FERRY_TRY(scheduler::ask(scheduler::states_of(machines)));
+  std::erase_if(machines, [&](const std::string& name) {
+    return !states[name].is_silent || states[name].is_down;
+  });
+  return machines.empty() ? "" : "Slurm to hear from " + compress_hostlist(machines);
+}
+
 Result<ScriptFiles> await_machines(protocol::JobSpec& spec) {
   for (bool has_told = false;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
     Result<ScriptFiles> script = ScriptFiles::read(spec.agents.allocation);
     if (script && !script->roster().has_first) return fail("the script's allocation has ended");
     if (script) read_machines_as_roles(spec, *script);
-    const std::string awaited =
+    std::string awaited =
         script ? FERRY_TRY(find_awaited(spec, *script)) : "an answer: " + script.error().message;
+    if (awaited.empty()) awaited = find_silent_machines(spec, *script).value_or("an answer");
     if (awaited.empty()) return script;
     if (!has_told) say("waiting for {}", awaited);
     has_told = true;
   }
-}
-
-// Without `ferry sbatch`, a role that has no machine has left the launch line's nodes for good.
-Result<bool> are_seats_right(const protocol::JobSpec& spec, const ScriptFiles& script) {
-  const RoleLocks::Roles with_ranks = roles_with_ranks(spec);
-  for (const protocol::NodeSpec& node : spec.nodes) {
-    const std::string& name = role_of(node);
-    const ScriptFiles::Role role = script.role(name);
-    if (node.allocation != (role.member != nullptr ? role.member->allocation : "")) return false;
-    if (role.member == nullptr && !script.roster().first.contains(name)) {
-      if (is_split()) return false;
-    } else if (with_ranks.contains(name) && role.start > Start::on_any_machine) {
-      if (is_carrier() && role.start != Start::never) continue;  // it needs only what has names
-      if (is_split() && !is_carrier() && role.start != Start::after_recovery) return false;
-      return fail("{}", describe_obstacle(name, role));
-    }
-  }
-  return true;
 }
 
 std::string describe_launch(const protocol::JobSpec& spec, const RoleRecord& record) {
@@ -234,7 +250,29 @@ std::optional<std::string> TakenSeats::find_new(const protocol::JobSpec& spec) {
   return std::nullopt;
 }
 
-Result<bool> HeldSeats::hold(const protocol::JobSpec& spec) {
+// Without `ferry sbatch`, a role that has no machine has left the launch line's nodes for good.
+Result<bool> HeldSeats::are_seats_right(const protocol::JobSpec& spec, const ScriptFiles& script) {
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    const std::string& name = role_of(node);
+    const ScriptFiles::Role role = script.role(name);
+    if (node.allocation != (role.member != nullptr ? role.member->allocation : "")) return false;
+    if (role.member == nullptr && !script.roster().first.contains(name)) {
+      if (is_split()) return false;
+    } else if (with_ranks_.contains(name) && role.start > Start::on_any_machine) {
+      if (is_carrier() && role.start != Start::never) continue;  // it needs only what has names
+      if (is_split() && role.start == Start::after_run &&
+          find_news_of_stores(script, name) == StoreNews::none) {
+        beside_stores_.insert(name);
+        continue;
+      }
+      if (is_split() && !is_carrier() && role.start != Start::after_recovery) return false;
+      return fail("{}", describe_obstacle(name, role));
+    }
+  }
+  return true;
+}
+
+Result<bool> HeldSeats::hold(const protocol::JobSpec& spec, bool is_stand_in) {
   const protocol::RejoinConfig& config = spec.rejoin_config;
   if (spec.agents.launcher != Launcher::slurm ||
       !(is_split() || config.borrows || config.hand_back))
@@ -246,15 +284,15 @@ Result<bool> HeldSeats::hold(const protocol::JobSpec& spec) {
   while (!locks_->try_to_share(roles_)) std::this_thread::sleep_for(timeouts::rejoin_poll_interval);
   locks_->mark_use(spec.id, with_ranks_);
   if (!is_split() && !config.borrows) return true;
-  if (is_split() && !locks_->has_tender())
-    say("`ferry keep --tend` has died, so a node that Slurm takes between two runs now ends the "
-        "job");
+  if (is_split() && !is_carrier())
+    FERRY_TRY(restart_tender_unless([this] { return locks_->has_tender(); }));
   const RoleRecord record = FERRY_TRY(read_role_record(first_));
   if (is_split() || record.has_moves(first_)) {
     const Result<ScriptFiles> script = read_patiently(first_);
     if (!script && is_split()) return false;
     if (!FERRY_TRY(are_seats_right(spec, FERRY_TRY(script)))) return false;
   }
+  if (is_split() && is_stand_in) FERRY_TRY(note_run_of_stand_in(first_, spec.id));
   FERRY_TRY(add_to_role_record(first_, describe_launch(spec, record)));
   return true;
 }
@@ -273,18 +311,41 @@ void HeldSeats::end_script_if_node_is_lost() const {
   }
 }
 
+void HeldSeats::end_script_if_files_were_missed() const {
+  if (beside_stores_.empty()) return;
+  const Result<ScriptFiles> script = read_patiently(first_);
+  if (!script || !script->roster().has_first || script->roster().is_ending) return;
+  for (const std::string& name : beside_stores_) {
+    if (find_news_of_stores(*script, name) != StoreNews::some) continue;
+    cancel_script(first_, {fmt::format("job {} has changed local files of {} during this step, "
+                                       "which could not see that",
+                                       script->role(name).run, name)});
+  }
+}
+
 // A status would not do, since most scripts go on after a failed run. Slurm too ends a job that
 // loses a node. The wait is for its signal, before which the script must not go on.
-Error cancel_script(const std::string& first, Error loss) {
-  say_to_script(loss.message + ", so the job is cancelled");
+Error cancel_script(const std::string& first, Error loss, bool requeues) {
+  say_to_script(
+      fmt::format("{}, so the job is {}", loss.message, requeues ? "requeued" : "cancelled"));
+  const bool is_requeued = requeues && scheduler::requeue(first);
   for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
     const Result<Roster> roster = scheduler::read_roster(first);
     if (roster && !roster->has_first) return loss;
     std::vector<std::string> ids = roster ? roster->all_but("") : std::vector<std::string>();
-    ids.insert(ids.begin(), first);
+    if (!is_requeued) ids.insert(ids.begin(), first);
     if (const Result<> ended = scheduler::end_allocations(ids); !ended)
       log_warning("scheduler: cannot cancel the job: {}", ended.error().message);
   }
+}
+
+Result<std::string> find_machine_of_role(const std::string& name) {
+  const ScriptFiles script = FERRY_TRY(read_patiently(scheduler::own_allocation()));
+  if (script.roster().first.contains(name)) return name;
+  const ScriptFiles::Role role = script.role(name);
+  if (role.start > Start::on_any_machine) return fail("{}", describe_obstacle(name, role));
+  if (role.member == nullptr) return fail("Slurm has not yet given a node in place of {}", name);
+  return role.member->node;
 }
 
 std::set<std::string> machines_of(const Roster& roster) {

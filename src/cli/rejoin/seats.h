@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cli/launch/plan.h"
+#include "cli/rejoin/role_files.h"
 #include "cli/rejoin/role_locks.h"
 #include "scheduler/members.h"
 
@@ -15,20 +16,26 @@ Result<> seat_on_members(Plan& plan);
 class HeldSeats {
  public:
   // False if the plan is outdated. An error if a role's files are not on its machine.
-  Result<bool> hold(const protocol::JobSpec& spec);
+  Result<bool> hold(const protocol::JobSpec& spec, bool is_stand_in);
   void note_agents_run();
   // After the run has failed. Slurm ends a job that loses a node, unless it has --no-kill.
   void end_script_if_node_is_lost() const;
 
+  // After a run that has begun beside others' stores, since those had nothing new.
+  void end_script_if_files_were_missed() const;
+
  private:
+  Result<bool> are_seats_right(const protocol::JobSpec& spec, const ScriptFiles& script);
+
   std::string first_;
   std::optional<RoleLocks> locks_;
   RoleLocks::Roles roles_;
   RoleLocks::Roles with_ranks_;
+  RoleLocks::Roles beside_stores_;
 };
 
 // Says why, and returns only if Slurm's signal has not ended this process.
-Error cancel_script(const std::string& first, Error loss);
+Error cancel_script(const std::string& first, Error loss, bool requeues = false);
 
 // A grace time begins with SIGTERM to a member's steps, which ends an agent that has not yet got as
 // far as to ignore it. And another run may give a member back that this launch has chosen. Each can
@@ -41,6 +48,9 @@ class TakenSeats {
  private:
   std::set<std::pair<std::string, bool>> known_;  // an allocation, and whether it had ended
 };
+
+// Of a split script: the machine on which any program finds that node's local files now.
+Result<std::string> find_machine_of_role(const std::string& name);
 
 std::set<std::string> machines_of(const scheduler::Roster& roster);
 // Those, and the machines that the script must not get.

@@ -118,6 +118,14 @@ Shape learn_shape() {
   return note->shape() == Shape::whole ? Shape::whole : Shape::split;
 }
 
+Result<> restart_tender_unless(const std::function<bool()>& lives) {
+  if (lives()) return {};
+  const ShapeNote note = FERRY_TRY(ShapeNote::open());
+  if (note.is_undecided() || note.shape() == Shape::whole || lives()) return {};
+  say("`ferry keep --tend` has died, and runs again");
+  return start_tender(note);
+}
+
 Shape decide_shape() {
   const auto decide = []() -> Result<bool> {
     if (ShapeNote note = FERRY_TRY(ShapeNote::open()); note.is_undecided()) {

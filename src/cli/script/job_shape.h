@@ -2,6 +2,8 @@
 // that, once, and a note tells the later ones.
 #pragma once
 
+#include <functional>
+
 #include "base/fd.h"
 
 namespace ferry::cli {
@@ -46,6 +48,9 @@ Fd open_errors_of_script(const std::string& path);
 
 // Before a launch is planned. Gives undecided, whole or split, and decides nothing.
 Shape learn_shape();
+
+// For a job that is split. Of launches side by side, only one starts it.
+Result<> restart_tender_unless(const std::function<bool()>& lives);
 
 // Decides the shape, and starts the process that keeps the roles' machines. With a node for the
 // script alone, the variables say already that the job is split.

@@ -8,6 +8,7 @@
 #include "agent/contact.h"
 #include "base/installation.h"
 #include "base/text.h"
+#include "cli/script/hook/names.h"
 #include "scheduler/allocation.h"
 #include "scheduler/split.h"
 #include "scheduler/submission.h"
@@ -19,7 +20,6 @@ namespace {
 using scheduler::variable;
 
 // packaging/script has the files that read these.
-constexpr const char* stand_ins_variable = "FERRY_STAND_INS";
 constexpr const char* former_prolog_variable = "FERRY_SRUN_PROLOG";
 constexpr const char* signal_variable = "FERRY_SBATCH_SIGNAL";
 
@@ -46,11 +46,27 @@ void insert_step_hook() {
               former == "none" ? "" : former);
 }
 
+// The loader takes a space or a colon for the end of a path.
+void insert_program_hook() {
+  const std::string library = installed_file(hook_library);
+  const std::string others = variable("LD_PRELOAD");
+  if (library.find_first_of(": ") == library.npos)
+    setenv("LD_PRELOAD", (others.empty() ? library : others + ":" + library).c_str(), 1);
+}
+
 }  // namespace
+
+void remove_program_hook() {
+  const std::string list = variable("LD_PRELOAD");
+  std::vector<std::string_view> libraries = split(list, ": ");
+  if (std::erase_if(libraries, [](auto path) { return path.ends_with(hook_library); }) > 0)
+    set_or_unset("LD_PRELOAD", fmt::to_string(fmt::join(libraries, ":")));
+}
 
 void set_variables_of_script(const std::string& signal) {
   const std::string stand_ins = installed_search_path("launchers");
   insert_step_hook();
+  insert_program_hook();
   insert_hook("BASH_ENV", "script/bash-env", "FERRY_BASH_ENV", variable("BASH_ENV"));
   setenv(stand_ins_variable, stand_ins.c_str(), 1);
   set_or_unset(signal_variable, signal);
@@ -76,7 +92,7 @@ std::set<std::string> find_other_launchers() {
   const std::string path = variable("PATH");
   const std::vector<std::string_view> directories = split(path, ":");
   std::set<std::string> names;
-  for (const char* name : {"mpirun", "mpiexec", "mpiexec.hydra", "srun", "sbcast"}) {
+  for (const char* name : {"mpirun", "mpiexec", "mpiexec.hydra", "srun"}) {
     const auto has = [](const std::filesystem::path& directory, const char* file) {
       return access((directory / file).c_str(), X_OK) == 0;
     };

@@ -13,6 +13,9 @@ void set_variables_of_script(const std::string& signal);
 bool is_script_of_ferry_sbatch();
 std::string signal_of_submission();
 
+// From this process, and so from the agents, ranks and real programs that it starts.
+void remove_program_hook();
+
 // For an srun that this process becomes, whose step ferry has judged already.
 void remove_step_hook();
 

@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/keep/moving_out.h"
 #include "cli/launch/script_notices.h"
 #include "cli/status/inquiry.h"
 #include "scheduler/members.h"
@@ -159,7 +160,8 @@ bool SchedulerWatch::is_to_split(NodeId id, const scheduler::Roster& roster) con
   return spec_.rejoin_config.borrows && !nodes_[id].has_refused_split && !node.is_vacant() &&
          node.allocation.empty() && std::ranges::count(spec_.first_nodes, id) > 0 &&
          (nodes_[id].splits || roster.is_unsplit(node.name)) &&
-         roster.holder_of(node.name) != nullptr;
+         roster.holder_of(node.name) != nullptr &&
+         (nodes_[id].splits || may_move_out(spec_, node.name));
 }
 
 void SchedulerWatch::react(scheduler::ByNode<scheduler::NodeState> states) {

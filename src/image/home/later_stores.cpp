@@ -111,6 +111,15 @@ void note_carried_root(const FindPrefixes& of_other_jobs, const local::Record& r
     save_history(history_path(prefix, record.home_node, record.root), saved, Needed::at_once);
 }
 
+bool has_later_files(const local::Record& record, const FileStates& origin,
+                     const CarriedRoot& carried) {
+  const CarriedRoot own{origin, left_out_of(record)};
+  return std::ranges::any_of(names_in({&origin, &carried.files}), [&](const std::string& path) {
+    return has_later_news(own, carried, path) &&
+           !are_alike(find(origin, path), find(carried.files, path));
+  });
+}
+
 // What the successor lacks was removed there on purpose. If it may be this job's output, the plan
 // saves it apart, as on a first node.
 Versions without_delivered(const CarriedRoot& carried, const local::Record& record,

@@ -20,6 +20,10 @@ std::optional<CarriedRoot> read_carried_root(const std::string& prefix, const lo
 void note_carried_root(const FindPrefixes& of_other_jobs, const local::Record& record,
                        const std::optional<CarriedRoot>& earlier, const FileStates& origin);
 
+// Whether the node had changed anything after those stores had left, and before this one did.
+bool has_later_files(const local::Record& record, const FileStates& origin,
+                     const CarriedRoot& carried);
+
 // What is left to deliver. It tells `circumstances` which of the successor's files may be replaced.
 Versions without_delivered(const CarriedRoot& carried, const local::Record& record,
                            const Versions& versions, Circumstances& circumstances);

@@ -346,9 +346,6 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   History& history = histories_[address.job][{address.first_node, record.root}];
   const bool is_successor =
       address.tenure.site != Site::foreign && address.first_node != record.home_node;
-  if (is_successor && address.clashes_with_running_job &&
-      address.clashes_with_running_job(record.root, versions.after))
-    return fail("another job on {} uses their names in {}", address.first_node, record.root);
   FileStates& own_output = own_output_[address.job][record.root];
   const std::string output_path = history_path(address.output_prefix, "", record.root);
   if (address.tenure.site == Site::foreign && !address.output_prefix.empty())
@@ -386,6 +383,9 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
       shares_carried ? read_carried_root(address.news_prefix, record, address.tenure.serves_script)
                      : std::nullopt;
   if (carried) rest = without_delivered(*carried, record, versions, circumstances);
+  if (is_successor && address.clashes_with_running_job &&
+      address.clashes_with_running_job(record.root, (rest ? *rest : versions).after))
+    return fail("another job on {} uses their names in {}", address.first_node, record.root);
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
   plan.history.named.merge(early.named);
   const auto of_other_jobs = [&] { return address.find_others_news_prefixes(record.home_node); };

@@ -5,6 +5,7 @@
 
 #include "base/hostlist.h"
 #include "base/text.h"
+#include "scheduler/cluster.h"
 #include "scheduler/members.h"
 #include "scheduler/slurm/commands.h"
 #include "scheduler/slurm/resources.h"
@@ -111,6 +112,10 @@ bool in_step() {
   return !variable("SLURM_STEP_ID").empty();
 }
 
+std::optional<int> pid_of_script() {
+  return in_step() ? std::nullopt : parse_number<int>(variable("SLURM_TASK_PID"));
+}
+
 int restart_count() {
   return parse_number<int>(variable("SLURM_RESTART_COUNT")).value_or(0);
 }
@@ -142,6 +147,24 @@ Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_c
                                     : std::max(cpus[index] / cpus_per_task, node.tasks.value_or(1));
   }
   return nodes;
+}
+
+// $SLURM_TASKS_PER_NODE counts threads as room. With --threads-per-core, the job's CPUs are only
+// those that it uses.
+std::map<std::string, std::uint32_t> find_tasks_that_cores_hold() {
+  const auto per_core = parse_number<std::uint32_t>(variable("SLURM_NTASKS_PER_CORE"));
+  const auto used = parse_number<std::uint32_t>(variable("SLURM_THREADS_PER_CORE"));
+  const std::map<std::string, std::uint32_t> cpus = cpus_of_this_allocation();
+  if (!per_core || cpus.empty()) return {};
+  std::vector<std::string> names;
+  for (const auto& [name, count] : cpus) names.push_back(name);
+  std::map<std::string, std::uint32_t> tasks;
+  for (const auto& [name, threads] :
+       ask_for_launch(cpus_of_each_core(names)).value_or(ByNode<std::uint32_t>())) {
+    const std::uint32_t on_core = std::max(std::min(threads, used.value_or(threads)), 1U);
+    if (cpus.contains(name)) tasks[name] = (cpus.at(name) + on_core - 1) / on_core * *per_core;
+  }
+  return tasks;
 }
 
 Result<std::string> describe_own_allocation() {

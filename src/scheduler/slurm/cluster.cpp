@@ -57,6 +57,7 @@ NodeState parse_state(std::string_view text) {
           .is_draining = has_any(words, {"drain"}),
           .is_failing = has_any(words, {"fail"}),
           .awaits_reboot = has_any(words, {"reboot_requested"}),
+          .is_silent = has_any(words, {"not_responding", "unknown"}),
           .text = std::string(text)};
 }
 
@@ -77,6 +78,17 @@ Question<StepSettings> step_settings() {
 
 Question<ByNode<std::string>> addresses_of(std::span<const std::string> nodes) {
   return field_of<std::string>(nodes, "NodeAddr", std::identity());
+}
+
+// A site may count a core as one CPU, however many threads it has.
+Question<ByNode<std::uint32_t>> cpus_of_each_core(std::span<const std::string> nodes) {
+  return field_of<std::uint32_t>(nodes, "CPUs:0/,Sockets:0/,Cores", [](std::string_view text) {
+    const std::vector<std::string_view> words = split(text, "/");
+    const auto count = [&](std::size_t index) {
+      return std::max(parse_number<std::uint32_t>(words[index]).value_or(1), 1U);
+    };
+    return words.size() == 3 ? count(0) / count(1) / count(2) : 1;
+  });
 }
 
 Question<Duration> time_of_ended_jobs_in_queue() {

@@ -59,6 +59,13 @@ Result<JobFacts> facts_of_job(const std::string& allocation) {
   return ask_patiently(slurm::details_of(allocation)).map(parse_job_facts);
 }
 
+Result<bool> is_requeue_due(const std::string& first, const std::string& member) {
+  if (member.empty()) return false;
+  const std::string failed =
+      FERRY_TRY(ask_patiently(slurm::squeue_about(member, {"--states=NODE_FAIL", "--format=%A"})));
+  return !slurm::rows_of_jobs(failed).empty() && FERRY_TRY(facts_of_job(first)).can_be_requeued;
+}
+
 std::string without_nodes(const std::string& terms, const std::set<std::string>& nodes) {
   return fmt::format("{}\nExcNodeList={}", terms,
                      compress_hostlist(std::vector(nodes.begin(), nodes.end())));

@@ -52,21 +52,18 @@ TEST(SplitPlan, AScriptThatWouldBypassTheStandInsStaysWhole) {
         "srun a\nsrun -o log.%t b", "srun a\nmodule load mpi"})
     EXPECT_EQ(judge_script("#!/bin/sh\n" + text, {}).way, stays_whole) << text;
   EXPECT_EQ(judge_script("#!/bin/csh\nsrun a\nmpirun b", {"mpirun"}).way, stays_whole);
-  EXPECT_EQ(judge_script("#!/bin/sh\nscp input $node:/tmp\nsrun a", {}).way, moves_out);
 }
 
-TEST(SplitPlan, AScriptThatCouldNoticeAMoveDoesNotMoveOut) {
+TEST(SplitPlan, AScriptThatNamesItsNodesDoesNotMoveOut) {
   const auto way_of = [](const std::string& text) {
     return way_after([&](auto& facts) {
       facts.script = "#!/bin/bash\n" + text;
       facts.site.has_prolog = true;
     });
   };
-  for (const char* text : {"mpirun a &\nsrun b", "srun a & srun b", "s=srun\n$s a &\n$s b",
-                           "for x in 1 2; do\n srun a &\ndone", "ls | xargs -P4 srun",
-                           "srun -w $a b", "scontrol show hostnames >hosts"})
+  for (const char* text : {"srun -w $a b", "scontrol show hostnames >hosts"})
     EXPECT_EQ(way_of(text), stays_whole) << text;
-  for (const char* text : {"mpirun a\nsrun b", "srun a 2>&1 && srun b &>log |& cat"})
+  for (const char* text : {"mpirun a\nsrun b", "mpirun a &\nwait"})
     EXPECT_EQ(way_of(text), moves_out) << text;
 }
 
