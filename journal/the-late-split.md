@@ -4,6 +4,8 @@
 
 `ferry sbatch` promises an unchanged script. Testers modelled 53 situations on public reports and scripts, and 26 failed, most with no fault at all. Nearly all had one of two roots: the job shrank before its script began, and the script ran through a wrapper.
 
+Moving out, which this page chose for some sites, [has since been deleted](no-moving-out.md).
+
 ## When the job shrinks
 
 | Option | Result |

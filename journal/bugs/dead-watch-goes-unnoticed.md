@@ -6,7 +6,7 @@
 
 **Fix.** The launcher starts its watch again. Each launch says if the tender has died. The command is killed after 15 minutes, and the `scancel` is repeated.
 
-**Cost.** A dead tender does not come back.
+**Cost.** None. [A dead tender comes back too](dead-tender-stays-dead.md), since a later fix.
 
 **Test.** `test_a_watch_that_dies_runs_again`. The other three have none.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A script that runs commands side by side, or uses its nodes' names, stays whole where it would move out. So does one with those modules or patterns. The trap passes over only Slurm's and an MPI's own launchers, and `BASH_ENV` is expanded. The script gets `FERRY_HOME`.
 
-**Cost.** Those scripts are not protected. The signs are read from the script's own text, so one that hides them in a script that it starts still moves out.
+**Cost.** Those scripts are not protected. The signs are read from the script's own text, so one that hides them in a script that it starts still moved out. [Moving out has since been deleted](../no-moving-out.md).
 
 **Tests.** `batch/runs-that-move-out-stop-sharing-files`, `batch/side-step-waits-for-run-that-moved-out`, `batch/node-that-moved-out-loses-its-name`, `reports/own-mpirun-is-passed-over`, `reports/own-bash-env-is-not-expanded`, `reports/module-in-function-cancels-job`, `reports/step-with-own-output-cancels-job`, `reports/launch-with-other-home-fails` and `SplitPlan.*`.
 

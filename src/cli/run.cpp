@@ -34,6 +34,8 @@
 #include "cli/reach.h"
 #include "cli/rejoin/seats.h"
 #include "cli/script/job_shape.h"
+#include "cli/script/launcher_guard.h"
+#include "cli/script/script_environment.h"
 #include "cli/seconds.h"
 #include "cli/status/parting.h"
 #include "cli/subcommands.h"
@@ -368,6 +370,8 @@ int follow(net::Loop& loop, const RunArguments& options, Launch& launch, Foregro
 // no rank has started.
 Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog log,
                               HeldSeats& seats, net::Task& then) {
+  std::optional<LauncherGuard> guard;
+  if (is_stand_in(options) && options.job.is_of_ferry_sbatch) guard.emplace(plan.spec.id);
   net::Loop loop;
   Launch launch(loop, std::move(plan));
   std::optional<Foreground> foreground;
@@ -380,7 +384,7 @@ Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog l
       launch.cancel({job_exit.reason});
     }
   });
-  if (const Result<> started = launch.start(); !started) {
+  if (const Result<> started = launch.start(give_ranks_one_step_id); !started) {
     if (failure_status == protocol::exit_stopped_by_ferry) return tl::unexpected(started.error());
     return give_up(failure_status, started.error());
   }
@@ -446,6 +450,7 @@ int run(RunArguments& options) {
   const Result<LogOptions> log_options = read_log_options(options.job.log_directory);
   if (!log_options) return give_up(exit_bad_usage, log_options.error());
   options.job.log_directory = log_options->directory;
+  options.job.is_of_ferry_sbatch = is_script_of_ferry_sbatch();
   const Shape shape = learn_shape();
   Result<Plan> plan = plan_job(options);
   if (shape == Shape::undecided) {
@@ -462,7 +467,7 @@ int run(RunArguments& options) {
   std::optional<Logging> logging;
   for (TakenSeats taken; plan; plan = plan_job(options)) {
     HeldSeats held;
-    const Result<bool> is_held = held.hold(plan->spec, is_stand_in(options) && !options.detach);
+    const Result<bool> is_held = held.hold(plan->spec);
     if (!is_held) return give_up(protocol::exit_stopped_by_ferry, is_held.error());
     if (!*is_held) {
       say("a node has changed hands during the launch, which therefore begins again");

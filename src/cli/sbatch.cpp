@@ -68,8 +68,8 @@ Result<> submit_text(std::vector<std::string> words, const scheduler::SubmitLine
 Result<> check_script_with_own_node(const Script& script, const scheduler::SubmitLine& all) {
   if (scheduler::has_foreign_directives(script.text) && all.find("ignore-pbs") == nullptr)
     return fail("--script-partition reads no #PBS or #BSUB lines; write them as #SBATCH lines");
-  if (const SplitPlan plan = judge_script(script.text, {}); plan.way == SplitPlan::Way::stays_whole)
-    say("{}; with --script-partition only ferry's launchers reach the job's nodes", plan.reason);
+  if (const auto bypass = find_bypass_in_script(script.text, {}))
+    say("{}; with --script-partition only ferry's launchers reach the job's nodes", *bypass);
   return {};
 }
 

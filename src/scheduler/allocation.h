@@ -13,10 +13,9 @@ namespace ferry::scheduler {
 bool in_allocation();
 std::string own_allocation();  // this and the next are empty outside one
 std::string own_node_name();
-bool has_task_count();               // whether the user has asked for a number of tasks
-bool in_step();                      // and not in the batch script itself
-std::optional<int> pid_of_script();  // for the batch script's own processes
-int restart_count();                 // how often the job has been requeued
+bool has_task_count();  // whether the user has asked for a number of tasks
+bool in_step();         // and not in the batch script itself
+int restart_count();    // how often the job has been requeued
 
 // For the program that srun runs before a step's tasks.
 constexpr const char* step_prolog_variable = "SLURM_PROLOG";
@@ -43,7 +42,8 @@ Result<std::vector<Component>> own_components();
 
 Result<std::string> describe_own_allocation();                    // in the scheduler's words
 std::vector<std::string> options_of_terms(std::string_view job);  // for a request, by such words
-std::set<std::string> nodes_of_terms();  // all that a split script knows, by terms_variable
+std::set<std::string> named_nodes_of_terms();  // those that the job has asked for by name
+std::set<std::string> nodes_of_terms();        // all that a split script knows, by terms_variable
 
 // At the launch: notes in the spec what a second allocation has to ask for.
 void note_terms_of_allocation(protocol::JobSpec& spec);

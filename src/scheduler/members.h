@@ -34,9 +34,6 @@ struct Roster {
   // The oldest that runs. It has the role's local files, and is ended only once those have left.
   const Member* holder_of(std::string_view role) const;
   const Member* find(std::string_view allocation) const;
-  // A script that began in a busy queue has its nodes in the first allocation, until each has a
-  // member. Only the script's own node stays there.
-  bool is_unsplit(const std::string& role) const;
   // Whether the scheduler will soon end it, though the first allocation goes on.
   bool is_running_out(const Member& member, Instant now) const;
 };
@@ -86,8 +83,8 @@ Result<> end_members_of(const std::string& first);  // patiently
 // step would keep its member from being given back for that long.
 Result<> end_lingering_steps(const std::string& step_name);
 
-// The id of the script's own allocation if `ferry sbatch` has submitted it, and it is split or its
-// nodes move out. Otherwise it is empty.
+// The id of the script's own allocation if `ferry sbatch` has submitted it, and it is split.
+// Otherwise it is empty.
 std::string allocation_of_ferry_sbatch();
 constexpr const char* sbatch_variable = "FERRY_SBATCH";
 

@@ -25,14 +25,12 @@ JobFacts parse_job_facts(std::string_view description);
 // has failed, and the job may be requeued.
 Result<bool> is_requeue_due(const std::string& first, const std::string& member);
 
-// These terms, but a request on them gets none of those nodes.
-std::string without_nodes(const std::string& terms, const std::set<std::string>& nodes);
-
 struct SiteFacts {
   bool hides_jobs = false;  // of other users
   bool has_prolog = false;
   bool has_epilog = false;
   bool has_private_directories = false;  // that go with the job, such as a /tmp of its own
+  bool suspends_jobs = false;            // to preempt them, or in turns
   bool limits_jobs = false;              // by the user, the account or the quality of service
   std::string step_prolog;               // the program that srun runs before each step
 };
@@ -41,7 +39,8 @@ SiteFacts parse_site_facts(std::string_view settings);
 
 // What the accounts allow jobs on these terms. Empty if they set no limit.
 struct Limits {
-  std::optional<std::uint32_t> more_jobs;  // that may run beside those that do
+  std::optional<std::uint32_t> more_jobs;         // that may run beside those that do
+  std::optional<std::uint32_t> more_submissions;  // beside the jobs that run or wait
   std::optional<Duration> longest_job;
 };
 Result<Limits> limits_for(std::span<const std::string> options);

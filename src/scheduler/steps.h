@@ -48,6 +48,10 @@ Question<Steps> steps_of(const std::string& allocation);
 // The same, but never in doubt: a step on that node of the allocation asks then. Blocks.
 Result<Steps> sure_steps_of(const std::string& allocation, const std::string& node);
 
+// The entries of the environment that name the step of that name, which may still be starting.
+Result<std::vector<std::string>> await_variables_of_step(const std::string& allocation,
+                                                         const std::string& name);
+
 // A node that reboots never reports the end of its part of a step, which then stays listed for as
 // long as the allocation lasts.
 Result<bool> has_rebooted_node(const protocol::JobSpec& spec);

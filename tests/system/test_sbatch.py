@@ -113,17 +113,14 @@ def queue_rival(site, *options):
                         "sleep infinity").ok().stdout.strip()
 
 
-@pytest.mark.parametrize("middle", [MODEL, PAUSE], ids=["in_a_run", "between_runs"])
-def test_in_a_busy_queue_the_script_starts_at_once_and_is_split_when_a_node_comes(ferry, middle):
+def test_in_a_busy_queue_the_script_starts_at_once_and_keeps_its_nodes(ferry):
     site = ferry.own(SharedSite(ferry, 3))
-    user, job, rival = submit_before_a_rival(site, f"set -e; {STAGE}; {middle}; {FETCH}")
-    await_model(user) if middle == MODEL else wait_until((user.home / "paused").exists, "the script to pause")
+    user, job, rival = submit_before_a_rival(site, f"set -e; {STAGE}; {MODEL}; {FETCH}")
+    await_model(user)
     site.set_state("n2", "RESUME")
-    wait_until(lambda: rival in site.jobs("-t", "running"), "the older job to get n1")
-    site.power_off("n1")
-    assert site.jobs("-wn2") and job not in site.jobs("-wn2")
+    assert site.jobs("-u", str(user.uid)) == [job] and rival in site.jobs("-t", "pending")
     expect_end(site, user, job, "COMPLETED 0:0")
-    assert user.read("fetched") == "0 n0\n1 n0\n2 n2\n3 n2\n"
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n" and "other jobs wait" in user.read("err")
 
 
 def test_a_script_gives_no_node_to_jobs_that_it_cannot_see(ferry):
@@ -135,20 +132,37 @@ def test_a_script_gives_no_node_to_jobs_that_it_cannot_see(ferry):
     assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n" and "whether other jobs wait" in user.read("err")
 
 
-def test_a_script_whose_nodes_go_to_other_jobs_keeps_them_at_its_next_start(ferry):
+def lose_node_in_split(site, commands):
     """The rival is held while ferry looks at the queue, and released just before the job shrinks."""
-    site = ferry.own(SharedSite(ferry, 2))
     (user,) = site.users
     rival = queue_rival(site, "--hold")
     user.command("mkdir", "bin").ok()
     user.write("bin/sbatch", """#!/bin/sh
         case $* in *--test-only*) touch $HOME/looked; until [ -e $HOME/go ]; do sleep 0.1; done;; esac
         exec /usr/bin/sbatch "$@"\n""")
-    _, job = submit(site, f"set -e; PATH=$FERRY_STAND_INS:$HOME/bin:$PATH; {STAGE}; {FETCH}")
+    _, job = submit(site, f"set -e; PATH=$FERRY_STAND_INS:$HOME/bin:$PATH; {commands}")
     wait_until((user.home / "looked").exists, "ferry to have looked at the queue")
     site.command("scontrol", "release", rival).ok()
     (user.home / "go").touch()
     wait_until(lambda: rival in site.jobs("-t", "running"), "the older job to get n1")
+    return user, job, rival
+
+
+def test_no_other_node_takes_the_place_of_one_that_the_job_has_named(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    user, job, rival = lose_node_in_split(site, f"{STAGE}; {FETCH}")
+    requests = site.jobs("-n", f"ferry-{job}-n1")
+    wait_until(lambda: "the script waits" in user.read("err"), "ferry's patience to end")
+    assert site.jobs("-n", f"ferry-{job}-n1") == requests
+    site.command("scancel", rival).ok()
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n"
+
+
+def test_a_script_whose_nodes_go_to_other_jobs_keeps_them_at_its_next_start(ferry):
+    """Nobody waits then, so only the lost wait before the requeue can keep the job whole."""
+    site = ferry.own(SharedSite(ferry, 2))
+    user, job, rival = lose_node_in_split(site, f"{STAGE}; {FETCH}")
     site.command("scontrol", "requeue", job).ok()  # as ferry does after 15 minutes
     wait_until(lambda: job in site.jobs("-t", "pending"), "the job to be requeued")
     site.command("scontrol", "update", f"JobId={job}", "StartTime=now").ok()

@@ -108,13 +108,12 @@ def test_the_hook_disturbs_no_sanitizer_preload_or_container(ferry):
     assert user.read("out").replace(":", " ").split() == ["libm.so.6", "libdl.so.2"] and user.read("err") == ""
 
 
-def test_files_of_sbcast_before_the_first_launch_move_out_with_their_node(ferry):
+def test_an_sbcast_before_the_first_launch_keeps_the_job_whole(ferry):
     site = ferry.own(SharedSite(ferry, 3))
-    user, job = submit(site, f"set -e; sbcast job $SCRATCH/input; {MODEL}; srun cmp $SCRATCH/input job")
-    await_model(user)
-    wait_until(lambda: not site.jobs("-w", "n1"), "n1 to be given up")
-    site.power_off("n1")
+    site.users[0].write("helper", "/usr/bin/sbcast job $SCRATCH/input")
+    user, job = submit(site, "set -e; sh helper; srun cmp $SCRATCH/input job; squeue -ho %D >queue")
     expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("queue") == "2\n" and "sbcast has put files" in user.read("err")
 
 
 def test_a_task_farm_after_the_first_launch_uses_every_cpu_once(ferry):

@@ -1,7 +1,6 @@
-"""Steps side by side in a script of `ferry sbatch` share their nodes' files, wherever their lines are written."""
+"""Steps side by side in a script of `ferry sbatch` find their nodes' files after a move."""
 
-import pytest
-from test_sbatch import FETCH, MODEL, STAGE, await_model, expect_end, let_owner_take, submit
+from test_sbatch import expect_end, let_owner_take, submit
 from test_sbatch import pytestmark  # noqa: F401
 
 from harness import wait_until
@@ -21,69 +20,6 @@ def reach(user, *names):
 def go(user, *names):
     for name in names:
         (user.home / f"go-{name}").touch()
-
-
-def submit_helper_that_may_move_out(ferry, text):
-    """Returns once a node has come for n1, and the runs' watches have seen that twice."""
-    site = ferry.own(SharedSite(ferry, 3, settings="Prolog=/bin/true"))
-    (user,) = site.users
-    site.set_state("n2", "DRAIN")
-    user.command("mkdir", "bin").ok()
-    user.write("bin/sinfo", """#!/bin/sh
-        case $(ps -o args= $PPID) in *" watch "*) echo $PPID >>$HOME/looks;; esac; exec /usr/bin/sinfo "$@"\n""")
-    user.write("helper", f"set -e; PATH=$HOME/bin:$PATH\n{text}")
-    _, job = submit(site, "sh helper")
-    reach(user, "model")
-    site.set_state("n2", "RESUME")
-    wait_until(lambda: site.jobs("-t", "running", "-w", "n2"), "a node to come")
-    user.write("looks", "")
-    (user.home / "looks").chmod(0o666)
-
-    def has_looked():
-        looks = user.read("looks").split()
-        return any(looks.count(watch) > 2 for watch in looks) or "its ranks move" in user.read("err")
-
-    wait_until(has_looked, "a watch to have looked at the queue")
-    return site, user, job
-
-
-def test_runs_side_by_side_in_a_helper_do_not_move_out(ferry):
-    site, user, job = submit_helper_that_may_move_out(ferry, f"""
-        {ON_EACH_NODE} sh -c 'echo old >$SCRATCH/field; touch at-old.$SLURM_PROCID; {pause("write")}
-            echo new >$SCRATCH/field; touch at-new.$SLURM_PROCID; {pause("end")}' &
-        {ON_EACH_NODE} sh -c 'until [ -e at-old.1 ]; do sleep 0.2; done; {pause("model")}; cat $SCRATCH/field' >fetched
-        touch go-end; wait $!""")
-    assert "its ranks move" not in user.read("err")
-    go(user, "write")
-    reach(user, "new.0", "new.1")
-    go(user, "model")
-    expect_end(site, user, job, "COMPLETED 0:0")
-    assert user.read("fetched") == "new\nnew\n"
-
-
-def test_a_run_does_not_move_out_while_its_helper_may_start_a_step_beside_it(ferry):
-    site, user, job = submit_helper_that_may_move_out(ferry, f"""
-        {ON_EACH_NODE} sh -c 'echo state >$SCRATCH/field; touch at-state.$SLURM_PROCID; {pause("model")}' &
-        {pause("look")}
-        {ON_EACH_NODE} cat $SCRATCH/field >fetched
-        touch go-model; wait $!""")
-    assert "its ranks move" not in user.read("err")
-    reach(user, "state.0", "state.1")
-    go(user, "look")
-    expect_end(site, user, job, "COMPLETED 0:0")
-    assert user.read("fetched") == "state\nstate\n"
-
-
-@pytest.mark.parametrize("line", [f"timeout 600 {MODEL} | tee log", f"{MODEL} & wait $!"], ids=["pipe", "wait"])
-def test_a_run_for_which_the_script_only_waits_moves_out(ferry, line):
-    site = ferry.own(SharedSite(ferry, 3, settings="Prolog=/bin/true"))
-    site.set_state("n2", "DRAIN")
-    user, job = submit(site, f"set -e; {STAGE}\n{line}\n{FETCH}")
-    await_model(user)
-    site.set_state("n2", "RESUME")
-    wait_until(lambda: not site.jobs("-w", "n1"), "n1 to be given up")
-    expect_end(site, user, job, "COMPLETED 0:0")
-    assert user.read("fetched") == "0 n0\n1 n0\n2 n2\n3 n2\n"
 
 
 def test_a_step_after_a_killed_run_that_has_moved_finds_its_files(ferry):

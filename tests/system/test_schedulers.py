@@ -109,6 +109,21 @@ def test_a_reserved_node_is_requested_again(ferry: Ferry) -> None:
 
 @needs_root
 @pytest.mark.privileged
+def test_a_job_that_shares_its_nodes_borrows_a_part_of_one(ferry: Ferry) -> None:
+    """From 26.05 on, Slurm shows OverSubscribe=NO for such a job too. It used to mean --exclusive."""
+    slurm = ferry.own(Slurm(ferry, 3, hardware="CPUs=2 RealMemory=2000", settings="DefMemPerCPU=500"))
+    other = slurm.command("sbatch", "--parsable", "-wn2", "-n1", "-o/dev/null", "--wrap", "sleep infinity").ok()
+    job = start_under_salloc(slurm, 2, "--hand-back", "--rejoin", "auto", CHATTER,
+                             options=("--nodelist=n[0-1]", "--ntasks-per-node=1"))
+    slurm.set_state("n1", "DRAIN")
+    job.wait_for(lambda: slurm.state_of("n1") == "drained", "Slurm to have n1 back")
+    beside = slurm.command("squeue", "-hwn2", "-t", "running", "-o", "%A").stdout.split()
+    assert len(beside) == 2 and other.stdout.strip() in beside
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
+
+
+@needs_root
+@pytest.mark.privileged
 def test_slurms_resume_opens_no_node_that_was_drained_before_its_hand_back(ferry: Ferry) -> None:
     slurm = ferry.own(Slurm(ferry, 3))
     job = start_under_salloc(slurm, 3, "-n", 2, "--spares", 1, "--hand-back", "--rejoin", "auto", CHATTER)

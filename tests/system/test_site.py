@@ -99,7 +99,7 @@ def test_every_script_ends_as_it_does_without_ferry(ferry, request, record_prope
         user.write("job", SCRIPT.format(nodes=NODES_PER_JOB, runs=MODEL_ALONE if user is first else MODEL_AND_STEPS))
         user.write("segment", SEGMENT.format(model=example("traffic"), steps=300))
     results = {}
-    for user, files in zip(site.users, (3, 4)):
+    for user, files in zip(site.users, (3, 4), strict=False):
         results[user] = result_of(site, user, user.command("sbatch", "--parsable", "job").ok().stdout.strip())
         assert results[user][0] == "FAILED 3:0" and len(results[user][2]) == files * NODES_PER_JOB, site.errors()
     enough = Event()
@@ -138,7 +138,7 @@ def test_every_script_ends_as_it_does_without_ferry(ferry, request, record_prope
 
     with ThreadPoolExecutor(sum(jobs_of_users)) as pool, ThreadPoolExecutor(min(users, FREE_NODES)) as takers:
         scripts = [pool.submit(use_site, user, ["--exclusive"] if jobs == 1 else [])
-                   for user, jobs in zip(site.users, jobs_of_users) for _ in range(jobs)]
+                   for user, jobs in zip(site.users, jobs_of_users, strict=True) for _ in range(jobs)]
         try:
             list(takers.map(take_one, range(takes)))
         finally:

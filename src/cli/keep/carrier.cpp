@@ -27,10 +27,8 @@ constexpr const char* carriers_deadline = "--deadline=20";
 // Whether that allocation still holds the role, and a successor runs.
 bool is_to_be_carried(const scheduler::Roster& roster, const std::string& role,
                       const std::string& holder) {
-  const RolePlan plan = plan_role(roster, role, {holder, role}, false, holder);
-  return plan.carries &&
-         holder == (plan.holder != nullptr ? plan.holder->allocation
-                                           : scheduler::allocation_of_ferry_sbatch());
+  const RolePlan plan = plan_role(roster, role, {holder}, false, holder);
+  return plan.carries && holder == plan.holder->allocation;
 }
 
 // A run with ranks in the role moves the files by itself, unless it has found some that it lacks.
@@ -49,10 +47,10 @@ Result<std::optional<std::string>> await_role(const RoleLocks& locks, const std:
     const bool has_role = locks.try_to_close(role) && locks.try_to_take({role});
     if (const Result<ScriptFiles> script = ScriptFiles::read(first)) {
       const scheduler::Member* member = script->role(role).member;
-      if (!is_to_be_carried(script->roster(), role, holder) ||
-          (member != nullptr && member->allocation != holder))
+      if (!is_to_be_carried(script->roster(), role, holder) || member == nullptr ||
+          member->allocation != holder)
         return std::nullopt;
-      std::string machine = member != nullptr ? member->node : role;
+      std::string machine = member->node;
       if (has_role && is_left_to_carrier(locks, *script, role, {holder, machine})) return machine;
     }
     locks.release({role});
@@ -68,7 +66,6 @@ Result<int> carry_files(const std::string& role, const std::string& holder) {
   const std::optional<std::string> found = FERRY_TRY(await_role(locks, first, role, holder));
   if (!found) return 0;
   const std::string& machine = *found;
-  const bool is_first = holder == first;
   const std::string job = fmt::format("files-{}-{}", first, role);
   const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
   const Fd words(memfd_create("ferry-carrier", MFD_CLOEXEC));
@@ -94,19 +91,15 @@ Result<int> carry_files(const std::string& role, const std::string& holder) {
     if (drain > 0)
       limit = Clock::now() + timeouts::carry_files;  // a copy takes as long as it needs
     const Result<scheduler::Roster> now = scheduler::read_roster(first);
-    has_left = now && (is_first ? !now->first.contains(role) : now->find(holder) == nullptr);
+    has_left = now && now->find(holder) == nullptr;
     if (now && !is_to_be_carried(*now, role, holder)) break;
     int outcome = 0;
-    if (drain > 0 && waitpid(drain, &outcome, WNOHANG) > 0) {
-      drain = -1;
-      if (is_first) limit = Clock::now() + timeouts::slurm_drain_retry;  // it may not shrink
-    }
+    if (drain > 0 && waitpid(drain, &outcome, WNOHANG) > 0) drain = -1;
     if (outcome != 0) break;
   }
   if (runs && kill(launcher, SIGTERM) == 0) waitpid(launcher, &status, 0);
   if (has_left && runs && WEXITSTATUS(status) == 128 + SIGTERM) {
-    say("the local files of {} have moved to another node, {}", machine,
-        is_first ? "which has an allocation of its own" : "since Slurm wants it back");
+    say("the local files of {} have moved to another node, since Slurm wants it back", machine);
     return 0;
   }
   lseek(words.get(), 0, SEEK_SET);

@@ -38,7 +38,7 @@ Result<std::vector<std::string>> direct_login(std::vector<std::string> words) {
       note && note->is_undecided() && name != scheduler::own_node_name())
     note->keep_whole("the script has logged in to " + name);
   if (scheduler::allocation_of_ferry_sbatch().empty()) return words;
-  destination.replace(start, name.size(), FERRY_TRY(find_machine_of_role(name)));
+  destination.replace(start, name.size(), FERRY_TRY(use_machine_of_role(name)));
   return words;
 }
 

@@ -90,9 +90,8 @@ Result<int> judge_slurms_step(const std::string& program) {
 }
 
 Result<> stand_in_for_sbcast(const std::vector<std::string>& words) {
-  if (Result<ShapeNote> note = ShapeNote::open(); note && note->shape() == Shape::undecided) {
-    if (const Result<> noted = note->write(Shape::staged); !noted) say("{}", noted.error().message);
-  }
+  if (Result<ShapeNote> note = ShapeNote::open(); note && note->is_undecided())
+    note->keep_whole("sbcast has put files on its nodes");
   if (scheduler::allocation_of_ferry_sbatch().empty()) return become(words);
   const auto copy = scheduler::parse_broadcast(std::span(words).subspan(1));
   if (!copy) {

@@ -8,9 +8,8 @@ RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
   const bool is_first = roster.first.contains(role);
   RolePlan plan{.holder = is_first ? nullptr : roster.find(recorded)};
   if (!is_first && plan.holder == nullptr) plan.holder = roster.holder_of(role);
-  const bool is_wanted = is_first
-                             ? leaving.contains(role)
-                             : plan.holder == nullptr || leaving.contains(plan.holder->allocation);
+  const bool is_wanted =
+      !is_first && (plan.holder == nullptr || leaving.contains(plan.holder->allocation));
   for (const scheduler::Member& member : roster.members) {
     if (member.role != role || &member == plan.holder) continue;
     const bool is_fit = plan.successor == nullptr && !leaving.contains(member.allocation);
@@ -21,7 +20,7 @@ RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
     }
   }
   plan.requests = is_wanted && plan.successor == nullptr;
-  plan.carries = is_wanted && (is_first || plan.holder != nullptr) && plan.successor != nullptr &&
+  plan.carries = is_wanted && plan.holder != nullptr && plan.successor != nullptr &&
                  !plan.successor->node.empty();
   return plan;
 }

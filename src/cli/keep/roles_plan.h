@@ -16,10 +16,10 @@ struct RolePlan {
   std::vector<std::string> needless;             // allocations to end
 };
 
-// `leaving` has the allocations whose node Slurm wants back, or that are running out, and the
-// roles that are to leave the first allocation. A running job may have asked for a successor by
-// itself, and may have ranks there. So one is needless only if the role `is_free` of jobs.
-// The holder is the `recorded` allocation if that runs, and otherwise the oldest.
+// `leaving` has the allocations whose node Slurm wants back, or that are running out. A running job
+// may have asked for a successor by itself, and may have ranks there. So one is needless only if
+// the role `is_free` of jobs. The holder is the `recorded` allocation if that runs, and otherwise
+// the oldest.
 RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
                    const std::set<std::string>& leaving, bool is_free,
                    const std::string& recorded = {});

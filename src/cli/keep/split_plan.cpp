@@ -9,8 +9,6 @@
 namespace ferry::cli {
 namespace {
 
-using enum SplitPlan::Way;
-
 constexpr std::string_view launchers = "mpirun mpiexec mpiexec.hydra srun";
 
 bool is_one_of(std::string_view word, std::string_view names) {
@@ -45,12 +43,6 @@ bool has_launch(const ScriptLine& line) {
   return line.names(launchers) || line.names("ferry");
 }
 
-// A node that moves out has another name from then on.
-bool uses_names_of_nodes(const ScriptLine& line) {
-  return line.contains("NODELIST hostname nodelist") ||
-         (has_launch(line) && (line.contains("-host -machinefile") || line.names("-w -H")));
-}
-
 // A function or a subshell does not inherit the trap that keeps the stand-ins first in bash.
 bool changes_path_for_launch_in_block(std::span<const ScriptLine> lines) {
   std::ptrdiff_t depth = 0;
@@ -69,8 +61,7 @@ bool changes_path_for_launch_in_block(std::span<const ScriptLine> lines) {
 std::optional<std::string_view> find_other_launcher(const ScriptLine& line,
                                                     const std::set<std::string>& others) {
   constexpr std::string_view without_stand_in =
-      "mpirun.openmpi mpirun.mpich mpiexec.openmpi mpiexec.mpich orterun prterun mpirun_rsh ibrun "
-      "ssh pdsh pdcp clush";
+      "mpirun.openmpi mpirun.mpich mpiexec.openmpi mpiexec.mpich orterun prterun mpirun_rsh ibrun";
   for (const std::string_view word : line.words) {
     const std::string_view name = word.substr(word.rfind('/') + 1);
     const bool bypasses = name != word || others.contains(std::string(name));
@@ -89,53 +80,53 @@ const char* find_need_after_launch(const ScriptLine& line, bool is_bash) {
   return nullptr;
 }
 
-const char* find_reason_to_move_out(const SplitFacts& facts) {
+const char* find_risk_to_nodes(const SplitFacts& facts) {
+  const std::size_t members = facts.job.nodes.size() - 1;
   if (facts.do_others_wait || facts.has_waited_in_vain) return "other jobs wait for nodes";
   if (facts.site.hides_jobs) return "Slurm does not show whether other jobs wait for nodes";
-  if (!facts.job.can_be_requeued) return "the job could not be requeued if others got its nodes";
-  if (facts.has_node_out_of_service) return "Slurm would not give one of the nodes again";
-  if (facts.limits.more_jobs && *facts.limits.more_jobs + 1 < facts.job.nodes.size())
+  if (!facts.job.can_be_requeued) return "it could not be requeued if others got its nodes";
+  if (facts.has_node_out_of_service) return "Slurm would not give one of its nodes again";
+  if (facts.limits.more_jobs && *facts.limits.more_jobs < members)
     return "the user may not run a job on each node";
-  if (facts.has_staged_files) return "the script has put files on its nodes";
+  if (facts.limits.more_submissions && *facts.limits.more_submissions < 2 * members)
+    return "a job on each node would take over half of the jobs that the user may still submit";
   if (facts.site.has_prolog || facts.site.has_epilog || facts.site.has_private_directories)
     return "the site prepares or cleans the nodes for each job";
+  if (facts.site.suspends_jobs) return "Slurm may suspend one node, while the job's time runs on";
   return nullptr;
 }
 
 }  // namespace
 
-SplitPlan judge_script(std::string_view script, const std::set<std::string>& other_launchers) {
+std::optional<std::string> find_bypass_in_script(std::string_view script,
+                                                 const std::set<std::string>& other_launchers) {
   const bool is_bash = ScriptLine{script.substr(0, script.find('\n'))}.contains("bash");
   bool has_launched = false;
   const std::vector<ScriptLine> lines = commands_in(script);
   if (std::ranges::count_if(lines, has_launch) > 1 && changes_path_for_launch_in_block(lines))
-    return {stays_whole, "the script changes its PATH for a launch in a function or a subshell"};
+    return "the script changes its PATH for a launch in a function or a subshell";
   for (const ScriptLine& line : lines) {
     if (const auto word = find_other_launcher(line, other_launchers))
-      return {stays_whole, fmt::format("the script runs {}, which is not ferry's", *word)};
+      return fmt::format("the script runs {}, which is not ferry's", *word);
     if (const char* need = has_launched ? find_need_after_launch(line, is_bash) : nullptr)
-      return {stays_whole, fmt::format("the script {}", need)};
+      return fmt::format("the script {}", need);
     has_launched |= has_launch(line);
   }
-  return {};
+  return std::nullopt;
 }
 
-SplitPlan plan_split(const SplitFacts& facts) {
+std::optional<std::string> find_reason_to_stay_whole(const SplitFacts& facts) {
   const scheduler::JobFacts& job = facts.job;
-  if (job.is_heterogeneous) return {stays_whole, "it is heterogeneous"};
+  if (job.is_heterogeneous) return "it is heterogeneous";
   if (job.nodes != facts.listed_nodes)
-    return {stays_whole, "$SLURM_JOB_NODELIST does not list the nodes that it has"};
-  if (job.nodes.size() == 1) return {};
-  if (job.is_of_array) return {stays_whole, scheduler::why_arrays_stay_whole};
-  if (job.is_preempted) return {stays_whole, "its preemption has begun"};
-  if (job.has_unequal_nodes) return {stays_whole, "its nodes have unequal GPUs or other resources"};
-  if (facts.has_other_steps) return {stays_whole, "another step runs on its nodes"};
-  SplitPlan plan = judge_script(facts.script, facts.other_launchers);
-  const char* reason = find_reason_to_move_out(facts);
-  if (plan.way == stays_whole || reason == nullptr) return plan;
-  if (std::ranges::any_of(commands_in(facts.script), uses_names_of_nodes))
-    return {stays_whole, fmt::format("{}, and the script uses the names of its nodes", reason)};
-  return {moves_out, reason};
+    return "$SLURM_JOB_NODELIST does not list the nodes that it has";
+  if (job.nodes.size() == 1) return std::nullopt;
+  if (job.is_of_array) return scheduler::why_arrays_stay_whole;
+  if (job.is_preempted) return "its preemption has begun";
+  if (job.has_unequal_nodes) return "its nodes have unequal GPUs or other resources";
+  if (facts.has_other_steps) return "another step runs on its nodes";
+  if (const char* risk = find_risk_to_nodes(facts)) return risk;
+  return find_bypass_in_script(facts.script, facts.other_launchers);
 }
 
 }  // namespace ferry::cli

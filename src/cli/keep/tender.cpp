@@ -11,6 +11,7 @@
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/keep/stuck_ranks.h"
+#include "cli/keep/sweeper.h"
 #include "cli/launch/script_notices.h"
 #include "cli/rejoin/role_files.h"
 #include "scheduler/allocation.h"
@@ -76,9 +77,6 @@ std::set<std::string> Tender::find_leaving(const Roster& roster) {
         roster.is_running_out(member, Clock::now()))
       leaving.insert(member.allocation);
   }
-  for (const auto& [name, role] : roles_) {
-    if (has_begun_ && roster.is_unsplit(name) && !role.stays_in_first) leaving.insert(name);
-  }
   return leaving;
 }
 
@@ -89,16 +87,18 @@ void Tender::serve(const Roster& roster) {
   const std::vector<std::string> excluded = excluded_machines(roster);
   std::vector<std::string> needless = roster.doubles;
   for (auto& [name, role] : roles_) {
-    reap_carrier(name, role, roster);
+    reap_carrier(role);
     const protocol::borrow::RoleFiles files = record->files_of(name);
     const bool is_free = locks_->is_free(name) && role.carrier == 0;
     const RolePlan plan = plan_role(roster, name, leaving, is_free, files.holder.allocation);
     follow_holder(name, role, plan, files);
     needless.insert(needless.end(), plan.needless.begin(), plan.needless.end());
+    const bool waits = plan.successor != nullptr && plan.successor->node.empty();
+    if (has_begun_ && (plan.requests || waits)) need_sweeper();
     if (plan.requests && Clock::now() >= role.next_request) request(name, role, roster);
     // A node that was given back meanwhile may be the only one to come.
-    if (plan.successor != nullptr && plan.successor->node.empty() && !role.excluded.empty() &&
-        role.excluded != excluded && scheduler::exclude_from(*plan.successor, excluded))
+    if (waits && !role.excluded.empty() && role.excluded != excluded &&
+        scheduler::exclude_from(*plan.successor, excluded))
       role.excluded = excluded;
     if (plan.carries) carry(name, role);
     if (plan.holder != nullptr && roster.is_running_out(*plan.holder, Clock::now()))
@@ -107,19 +107,19 @@ void Tender::serve(const Roster& roster) {
   end_soon(needless);
 }
 
-// A member would be paid for as long as it waits for ranks that cannot move.
-void Tender::reap_carrier(const std::string& name, Role& role, const Roster& roster) {
+void Tender::reap_carrier(Role& role) {
   int status = 0;
   if (role.carrier == 0 || waitpid(role.carrier, &status, WNOHANG) == 0) return;
   role.carrier = 0;
-  if (status == 0) return;
-  role.next_carry = Clock::now() + timeouts::borrow_retry_max / 3;
-  const Member* successor = roster.holder_of(name);
-  if (!roster.is_unsplit(name) || successor == nullptr) return;
-  role.stays_in_first = true;
-  say("{} stays in the script's allocation, so its preemption ends the job", name);
-  const auto steps = scheduler::sure_steps_of(successor->allocation, successor->node);
-  if (steps && steps->listed.empty()) end_soon({successor->allocation});
+  if (status != 0) role.next_carry = Clock::now() + timeouts::borrow_retry_max / 3;
+}
+
+// It is a step, and would take a number that the script expects for its own. So it comes only once
+// a request has to wait.
+void Tender::need_sweeper() {
+  if (std::exchange(has_sweeper_, true)) return;
+  if (const Result<> started = scheduler::patiently(start_sweeper); !started)
+    say("a request for a node may outlast this job: {}", started.error().message);
 }
 
 void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan,
@@ -165,8 +165,7 @@ void Tender::request(const std::string& name, Role& role, const Roster& roster,
 void Tender::carry(const std::string& name, Role& role) {
   if (role.carrier != 0 || Clock::now() < role.next_carry) return;
   if (!has_begun_) return end_soon({role.holder});  // it has no files yet
-  role.carrier = spawn({{own_executable(), "keep", "--carry", name, "--from",
-                         role.holder.empty() ? first_ : role.holder},
+  role.carrier = spawn({{own_executable(), "keep", "--carry", name, "--from", role.holder},
                         {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}})
                      .value_or(0);
 }

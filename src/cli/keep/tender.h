@@ -17,14 +17,15 @@ class Tender {
 
   void forget_earlier_starts() const;
 
+  void note_sweeper() { has_sweeper_ = true; }  // that the script has started
+
   Result<> check_requests() const;  // an error if Slurm would start none
 
   // Gives each node an allocation of its own, and returns once all of them run. After an error the
   // job has not shrunk.
   Result<> split();
 
-  // Returns when the script's allocation has ended. Without split(), each node leaves the first
-  // allocation once another has come for it.
+  // Returns when the script's allocation has ended.
   void tend();
 
  private:
@@ -34,7 +35,6 @@ class Tender {
     Instant noticed_end = never;
     Standstill standstill;
     Warned warned = Warned::not_yet;
-    bool stays_in_first = false;  // since it could not be moved out
     pid_t carrier = 0;
     Instant next_carry;
     Instant next_request;
@@ -52,7 +52,8 @@ class Tender {
   void request(const std::string& name, Role& role, const scheduler::Roster& roster,
                std::optional<std::string> machine = {});
   void carry(const std::string& name, Role& role);
-  void reap_carrier(const std::string& name, Role& role, const scheduler::Roster& roster);
+  static void reap_carrier(Role& role);
+  void need_sweeper();
   void warn(Role& role, const scheduler::Member& holder, bool has_successor);
   std::vector<std::string> excluded_machines(const scheduler::Roster& roster) const;
 
@@ -64,6 +65,7 @@ class Tender {
   scheduler::ByNode<scheduler::NodeState> states_;  // of the machines in asked_about_
   std::set<std::string> asked_about_;
   Instant next_states_;
+  bool has_sweeper_ = false;
   bool has_begun_ = false;  // the script runs
 };
 

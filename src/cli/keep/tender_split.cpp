@@ -11,7 +11,6 @@
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
 #include "cli/keep/split_plan.h"
-#include "cli/keep/sweeper.h"
 #include "cli/keep/tender.h"
 #include "cli/keep/wrapped_script.h"
 #include "cli/script/job_shape.h"
@@ -42,11 +41,10 @@ Result<std::string> text_of_script(const std::string& first) {
 Result<SplitFacts> survey(const std::string& first, const ShapeNote& note) {
   SplitFacts facts{.job = FERRY_TRY(scheduler::facts_of_job(first)),
                    .other_launchers = find_other_launchers(),
-                   .has_staged_files = note.shape() == Shape::staged,
                    .has_waited_in_vain = note.has_waited_in_vain()};
   for (const auto& node : scheduler::own_nodes(std::nullopt).value_or(scheduler::Component()))
     facts.listed_nodes.insert(node.name);
-  if (plan_split(facts).way == SplitPlan::Way::stays_whole) return facts;
+  if (find_reason_to_stay_whole(facts)) return facts;
   facts.script = FERRY_TRY(text_of_script(first));
   std::set<std::string> others = facts.job.nodes;
   others.erase(scheduler::own_node_name());
@@ -90,29 +88,17 @@ Fd open_errors(const std::string& path) {
 Result<Tender> split_job(ShapeNote& note, Fd& errors) {
   const std::string first = scheduler::own_allocation();
   const SplitFacts facts = FERRY_TRY(survey(first, note));
-  const SplitPlan plan = plan_split(facts);
-  if (plan.way == SplitPlan::Way::stays_whole) return fail("{}", plan.reason);
-  // Slurm frees a node that a job gives up while that job's epilog still runs there.
-  const std::string terms = facts.site.has_epilog
-                                ? scheduler::without_nodes(facts.job.terms, facts.job.nodes)
-                                : facts.job.terms;
+  if (const auto reason = find_reason_to_stay_whole(facts)) return fail("{}", *reason);
+  const std::string& terms = facts.job.terms;
   setenv(scheduler::sbatch_variable, first.c_str(), 1);
   setenv(scheduler::terms_variable, terms.c_str(), 1);
   errors = open_errors(facts.job.error_file);
   Tender tender = FERRY_TRY(prepare_tender(facts.script));
   FERRY_TRY(tender.check_requests());
-  FERRY_TRY(scheduler::patiently(start_sweeper));
-  if (plan.way == SplitPlan::Way::in_place) {
-    FERRY_TRY(note.write(Shape::splitting, terms));
-    FERRY_TRY(tender.split());
-    if (const Result<> noted = note.write(Shape::split, terms); !noted)
-      log_warning("scheduler: cannot note the end of the split: {}", noted.error().message);
-    return tender;
-  }
-  FERRY_TRY(note.write(Shape::split, terms));
-  say("{}, so each node stays in the script's allocation until another has come for it; until "
-      "then, its preemption ends the job",
-      plan.reason);
+  FERRY_TRY(note.write(Shape::splitting, terms));
+  FERRY_TRY(tender.split());
+  if (const Result<> noted = note.write(Shape::split, terms); !noted)
+    log_warning("scheduler: cannot note the end of the split: {}", noted.error().message);
   return tender;
 }
 
@@ -120,6 +106,7 @@ Result<Tender> split_job(ShapeNote& note, Fd& errors) {
 Result<Tender> request_all_nodes(ShapeNote& note, Fd& errors) {
   errors = Fd(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0));
   Tender tender = FERRY_TRY(prepare_tender(""));
+  tender.note_sweeper();
   FERRY_TRY(tender.split());
   FERRY_TRY(note.write(Shape::split, scheduler::variable(scheduler::terms_variable)));
   return tender;
@@ -130,6 +117,16 @@ Result<Tender> take_over(ShapeNote&, Fd& errors) {
   const std::string first = scheduler::own_allocation();
   errors = open_errors(FERRY_TRY(scheduler::facts_of_job(first)).error_file);
   return Tender::make(find_warning(FERRY_TRY(text_of_script(first))));
+}
+
+// A job that names a node may have come for the files on its disk.
+std::vector<std::string> requests_that_any_node_serves(const scheduler::Roster& roster) {
+  const std::set<std::string> named = scheduler::named_nodes_of_terms();
+  std::vector<std::string> ids;
+  for (const scheduler::Member& member : roster.members) {
+    if (member.node.empty() && !named.contains(member.role)) ids.push_back(member.allocation);
+  }
+  return ids;
 }
 
 // Each tender begins as a copy of this process.
@@ -239,7 +236,8 @@ void Tender::await_nodes() {
     };
     if (!roster->has_first || roster->is_ending || std::ranges::all_of(roles_, has_machine)) return;
     if (Clock::now() > patience) {
-      if (!scheduler::end_allocations(roster->waiting())) continue;
+      need_sweeper();
+      if (!scheduler::end_allocations(requests_that_any_node_serves(*roster))) continue;
       patience = never;
       say("the script waits, since Slurm has not given all of its nodes again");
     } else if (Clock::now() > limit) {

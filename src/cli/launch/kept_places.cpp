@@ -97,6 +97,18 @@ class PlaceCheck {
     return {};
   }
 
+  // Such a script knows nothing of lost nodes, and under sbatch its srun would fail.
+  Result<> check_unchanged_script() const {
+    for (const Vacancy& vacancy : nodes_.vacancies) {
+      if (!vacancy.is_wanted || vacancy.trouble.empty()) continue;
+      return fail(
+          "{} has left the job with any local files that earlier steps had there, so a step "
+          "could give a wrong result; submit the job again",
+          vacancy.node);
+    }
+    return {};
+  }
+
   // `as_written` is the mapping of the list without the gone nodes, if it has one.
   Result<> check_guess(const NodeOfEachRank& as_written) const {
     if (earlier_.empty() ? nodes_.keeps_order || as_written == now_ : has_earlier_places(true))
@@ -161,6 +173,7 @@ Result<> check_places(const RunOptions& options, const Nodes& nodes, const Mappi
   FERRY_TRY(check.check_heirs());
   FERRY_TRY(check.check_vacancies());
   FERRY_TRY(check.check_running_jobs());
+  if (options.is_of_ferry_sbatch) FERRY_TRY(check.check_unchanged_script());
   if (!nodes.as_written || !options.rank_file.empty()) return {};
   Nodes written = *nodes.as_written;
   written.spares = std::min(nodes.spares, written.hosts.size() - 1);

@@ -28,8 +28,8 @@ Launch::Launch(net::Loop& loop, Plan plan)
   spec_.rejoin_config.permit_digest = net::digest_of_permit(root_key_.permit_for(spec_.id));
 }
 
-Result<> Launch::start() {
-  Result<> started = start_agents_and_ranks();
+Result<> Launch::start(const AmendSpec& amend) {
+  Result<> started = start_agents_and_ranks(amend);
   if (started) {
     agents_.leave_steps();
     return {};
@@ -39,7 +39,7 @@ Result<> Launch::start() {
   return started;
 }
 
-Result<> Launch::start_agents_and_ranks() {
+Result<> Launch::start_agents_and_ranks(const AmendSpec& amend) {
   const NodeAddresses addresses(loop_, spec_.nodes, spec_.agents, on_step_done());
   FERRY_TRY(await_step());
   mark_launchers_host(spec_.nodes);
@@ -50,6 +50,7 @@ Result<> Launch::start_agents_and_ranks() {
   agents_.start(on_step_done());
   FERRY_TRY(await_step());
   log_info("launch: the agents run");
+  amend(spec_);
   if (common_cpu_) FERRY_TRY(limit_to_common_cpu());
   const protocol::NodeRange machines{0, spec_.node_count()};
   if (spec_.rejoin_config.borrows) protocol::borrow::add_vacant_places(spec_);

@@ -10,10 +10,12 @@ namespace ferry::cli {
 // Each call runs the loop until it is done.
 class Launch {
  public:
+  using AmendSpec = std::function<void(protocol::JobSpec&)>;  // once the agents run
+
   Launch(net::Loop& loop, Plan plan);
 
   // After an error nothing is left running.
-  Result<> start();
+  Result<> start(const AmendSpec& amend);
   void cancel(Error why);  // from a handler, during start()
 
   // Starts `ferry watch` if the job has a use for it. It lasts as long as the job.
@@ -27,7 +29,7 @@ class Launch {
   OwnAgents& agents() { return agents_; }
 
  private:
-  Result<> start_agents_and_ranks();
+  Result<> start_agents_and_ranks(const AmendSpec& amend);
   Result<> limit_to_common_cpu();
   std::function<void(Result<>)> on_step_done();
   Result<> await_step();

@@ -82,6 +82,7 @@ struct RunOptions {
   std::optional<bool> kills_on_bad_exit;  // srun's -K
   bool is_unbuffered = false;             // srun's -u
   std::string leftovers;                  // wait or kill; empty for the launcher's rule
+  bool is_of_ferry_sbatch = false;        // its script was not written for ferry
   bool native = false;
   bool assume_no_kill = false;
   bool common_cpu = false;

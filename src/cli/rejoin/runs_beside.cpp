@@ -1,29 +1,20 @@
 #include "cli/rejoin/runs_beside.h"
 
-#include <fcntl.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <filesystem>
 
-#include "agent/contact.h"
 #include "agent/home/returns_directory.h"
 #include "base/installation.h"
 #include "base/log.h"
-#include "base/spawn.h"
 #include "base/text.h"
-#include "cli/home/launcher_mark.h"
-#include "cli/launch/allocation_notes.h"
-#include "cli/rejoin/role_locks.h"
 #include "image/home/later_stores.h"
 #include "image/local/changes.h"
-#include "scheduler/allocation.h"
 #include "scheduler/steps.h"
 
 namespace ferry::cli {
 namespace {
 
-constexpr const char* stand_ins_note = "runs-of-stand-ins";  // an id on each line
 constexpr std::string_view no_news = "no news";
 constexpr std::string_view some_news = "some news";
 
@@ -78,14 +69,6 @@ Result<bool> has_news(const std::string& directory) {
                  : found.origin.size() > 1;
 }
 
-Result<> stop_run(const std::string& id) {
-  const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
-  const pid_t pid = FERRY_TRY(spawn(
-      {{own_executable(), "stop", "--job", id}, {nothing.get(), nothing.get(), STDERR_FILENO}}));
-  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));  // the caller sees whether the files have come
-  return {};
-}
-
 }  // namespace
 
 StoreNews find_news_of_stores(const ScriptFiles& script, const std::string& name) {
@@ -110,24 +93,6 @@ Result<int> print_news_of_stores(const std::vector<std::string>& stores) {
   FERRY_TRY(
       write_all(STDOUT_FILENO, as_bytes(fmt::format("\n{}\n", has_any ? some_news : no_news))));
   return 0;
-}
-
-Result<> note_run_of_stand_in(const std::string& first, JobId run) {
-  return append_allocation_note(first, stand_ins_note, agent::format_job_id(run));
-}
-
-void stop_abandoned_runs(const ScriptFiles& script, const std::string& role) {
-  const std::string first = scheduler::own_allocation();
-  const std::string note = read_allocation_note(first, stand_ins_note);
-  std::set<JobId> seen;
-  for (const OwedStore& store : script.rules(role).stores_away(true)) {
-    const std::string id = agent::format_job_id(store.run);
-    if (!seen.insert(store.run).second || std::ranges::count(split(note, "\n"), id) == 0 ||
-        RoleLocks(first).has_launcher(store.run) || has_launcher_here(store.run))
-      continue;
-    say("the launcher of job {} has been killed, so that job is stopped", store.run_name);
-    if (const Result<> stopped = stop_run(id); !stopped) say("{}", stopped.error().message);
-  }
 }
 
 }  // namespace ferry::cli

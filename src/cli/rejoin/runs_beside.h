@@ -1,5 +1,5 @@
-// A run that has moved keeps a role's files in its store until it ends. What a later launch of the
-// script can do about that, other than wait. All these calls block.
+// A run that has moved keeps a role's files in its store until it ends. A later launch of the
+// script waits for that, unless the store has nothing new. All these calls block.
 #pragma once
 
 #include "cli/rejoin/role_files.h"
@@ -14,10 +14,5 @@ StoreNews find_news_of_stores(const ScriptFiles& script, const std::string& role
 
 // What that asks of the machine, as `ferry keep`. Each store is a directory there.
 Result<int> print_news_of_stores(const std::vector<std::string>& stores);
-
-// Slurm's srun and an MPI's mpirun take their tasks along when they are killed. So a run that has
-// begun in place of those is stopped, if it has lost its launcher and has files of the role.
-Result<> note_run_of_stand_in(const std::string& first, JobId run);
-void stop_abandoned_runs(const ScriptFiles& script, const std::string& role);
 
 }  // namespace ferry::cli

@@ -68,7 +68,6 @@ bool must_await_run(const ScriptFiles& script, const std::string& name) {
   static std::set<std::pair<std::string, std::set<JobId>>> with_news;
   std::set<JobId> runs;
   for (const auto& store : script.rules(name).stores_away(true)) runs.insert(store.run);
-  stop_abandoned_runs(script, name);
   if (with_news.contains({name, runs})) return true;
   const StoreNews news = find_news_of_stores(script, name);
   if (news == StoreNews::some) with_news.emplace(name, runs);
@@ -170,16 +169,21 @@ void plan_steps(Plan& plan) {
   }
 }
 
+bool has_agent_in_first(const protocol::JobSpec& spec) {
+  return std::ranges::any_of(spec.nodes, &std::string::empty, &protocol::NodeSpec::allocation);
+}
+
+std::optional<std::string> relays_step_name;  // once this process has started that step
+
 // Slurm's signals to the job go to the steps of the script's allocation. A job without an agent
 // there gets a step that passes them to its launcher. One is enough, however often it is planned.
 Result<> start_signal_relay(const protocol::JobSpec& spec, const Roster& roster) {
-  static bool has_relay = false;
-  if (std::ranges::any_of(spec.nodes, &std::string::empty, &protocol::NodeSpec::allocation) ||
-      !roster.first.contains(scheduler::own_node_name()) || is_carrier() ||
-      std::exchange(has_relay, true))
+  if (has_agent_in_first(spec) || !roster.first.contains(scheduler::own_node_name()) ||
+      is_carrier() || relays_step_name)
     return {};
+  relays_step_name = fmt::format("ferry-signals-{}", getpid());
   const protocol::AgentOptions agents{.allocation = spec.agents.allocation,
-                                      .step_name = "ferry-signals"};
+                                      .step_name = *relays_step_name};
   const scheduler::StepCommand step =
       scheduler::step_command(std::array{scheduler::own_node_name()}, agents,
                               {own_executable(), "keep", "--signals-to", std::to_string(getpid())});
@@ -215,7 +219,6 @@ Result<> seat_on_members(Plan& plan) {
   const Roster& roster = script.roster();
   std::vector<std::string> machines;
   for (protocol::NodeSpec& node : spec.nodes) {
-    spec.rejoin_config.hand_back |= roster.is_unsplit(node.name);
     const scheduler::Member* member = script.role(node.name).member;
     if (member == nullptr) continue;
     node.role = std::exchange(node.name, machines.emplace_back(member->node));
@@ -233,6 +236,24 @@ Result<> seat_on_members(Plan& plan) {
   plan_steps(plan);
   agent::HoldPoint::block("member.seated");  // a test's moment for a member to end
   return start_signal_relay(spec, roster);
+}
+
+void give_ranks_one_step_id(protocol::JobSpec& spec) {
+  const bool has_agent = has_agent_in_first(spec);
+  if (std::ranges::all_of(spec.nodes, &std::string::empty, &protocol::NodeSpec::allocation) ||
+      !(has_agent || relays_step_name))
+    return;
+  const auto variables = scheduler::await_variables_of_step(
+      spec.agents.allocation, has_agent ? spec.agents.step_name : *relays_step_name);
+  if (!variables)
+    return say("the ranks may differ in $SLURM_STEP_ID: {}", variables.error().message);
+  for (protocol::Part& part : spec.parts) {
+    for (const std::string& entry : *variables) {
+      const std::string start = entry.substr(0, entry.find('=') + 1);
+      std::erase_if(part.environment, [&](const auto& each) { return each.starts_with(start); });
+      part.environment.push_back(entry);
+    }
+  }
 }
 
 std::optional<std::string> TakenSeats::find_new(const protocol::JobSpec& spec) {
@@ -272,7 +293,7 @@ Result<bool> HeldSeats::are_seats_right(const protocol::JobSpec& spec, const Scr
   return true;
 }
 
-Result<bool> HeldSeats::hold(const protocol::JobSpec& spec, bool is_stand_in) {
+Result<bool> HeldSeats::hold(const protocol::JobSpec& spec) {
   const protocol::RejoinConfig& config = spec.rejoin_config;
   if (spec.agents.launcher != Launcher::slurm ||
       !(is_split() || config.borrows || config.hand_back))
@@ -292,7 +313,6 @@ Result<bool> HeldSeats::hold(const protocol::JobSpec& spec, bool is_stand_in) {
     if (!script && is_split()) return false;
     if (!FERRY_TRY(are_seats_right(spec, FERRY_TRY(script)))) return false;
   }
-  if (is_split() && is_stand_in) FERRY_TRY(note_run_of_stand_in(first_, spec.id));
   FERRY_TRY(add_to_role_record(first_, describe_launch(spec, record)));
   return true;
 }
@@ -339,12 +359,15 @@ Error cancel_script(const std::string& first, Error loss, bool requeues) {
   }
 }
 
-Result<std::string> find_machine_of_role(const std::string& name) {
-  const ScriptFiles script = FERRY_TRY(read_patiently(scheduler::own_allocation()));
+Result<std::string> use_machine_of_role(const std::string& name) {
+  const std::string first = scheduler::own_allocation();
+  const ScriptFiles script = FERRY_TRY(read_patiently(first));
   if (script.roster().first.contains(name)) return name;
   const ScriptFiles::Role role = script.role(name);
   if (role.start > Start::on_any_machine) return fail("{}", describe_obstacle(name, role));
   if (role.member == nullptr) return fail("Slurm has not yet given a node in place of {}", name);
+  FERRY_TRY(add_to_role_record(
+      first, script.rules(name).on_launch({role.member->allocation, role.member->node})));
   return role.member->node;
 }
 

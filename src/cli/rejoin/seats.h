@@ -12,11 +12,14 @@ namespace ferry::cli {
 // Under `ferry sbatch` it waits until every role has a machine, and its files are there.
 Result<> seat_on_members(Plan& plan);
 
+// Once the agents run. Each allocation counts its own steps, and the ranks get the script's count.
+void give_ranks_one_step_id(protocol::JobSpec& spec);
+
 // A launcher's hold on its roles. No machine of theirs is given up until the agents run.
 class HeldSeats {
  public:
   // False if the plan is outdated. An error if a role's files are not on its machine.
-  Result<bool> hold(const protocol::JobSpec& spec, bool is_stand_in);
+  Result<bool> hold(const protocol::JobSpec& spec);
   void note_agents_run();
   // After the run has failed. Slurm ends a job that loses a node, unless it has --no-kill.
   void end_script_if_node_is_lost() const;
@@ -50,7 +53,8 @@ class TakenSeats {
 };
 
 // Of a split script: the machine on which any program finds that node's local files now.
-Result<std::string> find_machine_of_role(const std::string& name);
+// It is on record from then on as having some.
+Result<std::string> use_machine_of_role(const std::string& name);
 
 std::set<std::string> machines_of(const scheduler::Roster& roster);
 // Those, and the machines that the script must not get.

@@ -25,7 +25,7 @@ constexpr const char* shape_subject = "shape";
 
 // A job that is requeued keeps its id, and two clusters may share a home.
 std::string heading(Shape shape, int starts_ago = 0) {
-  constexpr std::array names{"undecided", "staged", "whole", "splitting", "split"};
+  constexpr std::array names{"undecided", "whole", "splitting", "split"};
   return fmt::format("{} {} {}\n", scheduler::variable("SLURM_CLUSTER_NAME"),
                      scheduler::restart_count() - starts_ago,
                      names.at(static_cast<std::size_t>(shape)));
@@ -88,7 +88,7 @@ Result<ShapeNote> ShapeNote::read(Fd lock) {
   note.lock_ = std::move(lock);
   note.shape_ = Shape::undecided;
   note.has_waited_in_vain_ = text.starts_with(heading(Shape::splitting, 1));
-  for (const Shape shape : {Shape::staged, Shape::whole, Shape::splitting, Shape::split}) {
+  for (const Shape shape : {Shape::whole, Shape::splitting, Shape::split}) {
     if (text.starts_with(heading(shape))) note.shape_ = shape;
   }
   if (note.shape_ == Shape::splitting || note.shape_ == Shape::split) {

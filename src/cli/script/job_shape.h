@@ -10,10 +10,9 @@ namespace ferry::cli {
 
 enum class Shape : std::uint8_t {
   undecided,
-  staged,     // undecided, and sbcast has put files on the nodes
   whole,      // for good. So is a job that `ferry sbatch` has not submitted
   splitting,  // the job may have shrunk, and the nodes have not all come again
-  split,      // or the nodes move out
+  split,
 };
 
 // Unless the shape is decided, it does not change while this exists.
@@ -27,7 +26,7 @@ class ShapeNote {
   static Result<ShapeNote> read(Fd lock);
 
   Shape shape() const { return shape_; }
-  bool is_undecided() const { return shape_ == Shape::undecided || shape_ == Shape::staged; }
+  bool is_undecided() const { return shape_ == Shape::undecided; }
   bool has_waited_in_vain() const { return has_waited_in_vain_; }  // before a requeue
   int lock() const { return lock_.get(); }
 

@@ -11,7 +11,6 @@
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/keep/moving_out.h"
 #include "cli/launch/script_notices.h"
 #include "cli/status/inquiry.h"
 #include "scheduler/members.h"
@@ -147,21 +146,8 @@ void SchedulerWatch::note_ends_of_members(scheduler::ByNode<scheduler::NodeState
       ends_at = end;
     }
     if (spec_.nodes[id].allocation.empty()) ends_at = never;
-    const std::string& name = spec_.nodes[id].name;
-    if (roster && states.contains(name))
-      nodes_[id].splits = states.at(name).in_service && is_to_split(id, *roster);
-    if (ends_at != never || nodes_[id].splits) states[name] = {.is_draining = true};
+    if (ends_at != never) states[spec_.nodes[id].name] = {.is_draining = true};
   }
-}
-
-// Once the node has left the first allocation, it stays so until its place is vacated.
-bool SchedulerWatch::is_to_split(NodeId id, const scheduler::Roster& roster) const {
-  const protocol::NodeSpec& node = spec_.nodes[id];
-  return spec_.rejoin_config.borrows && !nodes_[id].has_refused_split && !node.is_vacant() &&
-         node.allocation.empty() && std::ranges::count(spec_.first_nodes, id) > 0 &&
-         (nodes_[id].splits || roster.is_unsplit(node.name)) &&
-         roster.holder_of(node.name) != nullptr &&
-         (nodes_[id].splits || may_move_out(spec_, node.name));
 }
 
 void SchedulerWatch::react(scheduler::ByNode<scheduler::NodeState> states) {
@@ -270,19 +256,14 @@ void SchedulerWatch::give_back(NodeId id) {
 }
 
 void SchedulerWatch::drain(const Nodes& nodes) {
-  const bool splits = std::ranges::all_of(nodes, [this](NodeId id) { return nodes_[id].splits; });
-  const std::string list = compress_hostlist(names_of(nodes));
-  splits ? say("a node with an allocation of its own has come for {}, so its ranks move", list)
-         : say("Slurm wants {} back, so its ranks move away", list);
+  say("Slurm wants {} back, so its ranks move away", compress_hostlist(names_of(nodes)));
   // A drain that waits for a borrowed machine has to be called off if its node is resumed.
   for (const NodeId node : nodes) {
     nodes_[node].actions = {true, never, spec_.rejoin_config.borrows ? Clock::now() : never};
     note_refusal(node, false);
   }
   Programs::Arguments arguments = ferry_arguments("drain", nodes);
-  arguments.insert(
-      arguments.end(),
-      {"--stay-on", "--reason", splits ? "another has come for it" : "Slurm wants the node back"});
+  arguments.insert(arguments.end(), {"--stay-on", "--reason", "Slurm wants the node back"});
   if (std::ranges::all_of(nodes, [this](NodeId id) { return nodes_[id].has_only_exited; }))
     arguments.push_back(fmt::format("--accept={}", name_of(Loss::exited_files)));
   if (const Instant end = nodes_[nodes.front()].ends_at; end != never && end > Clock::now())
@@ -302,8 +283,7 @@ void SchedulerWatch::drain(const Nodes& nodes) {
                  .is_relieved = actions.is_relieved};
       if (output && !nodes_[node].state.in_service) hand_back(node);
       note_refusal(node, !output);
-      nodes_[node].has_refused_split |= nodes_[node].splits && !output;
-      tries_again = !output && !nodes_[node].splits;
+      tries_again = !output;
     }
     if (tries_again) return say("trying again in {:g} s", to_seconds(timeouts::slurm_drain_retry));
     allocations_.advance({});

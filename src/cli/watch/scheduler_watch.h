@@ -46,8 +46,6 @@ class SchedulerWatch {
     scheduler::NodeState state{.in_service = true};  // in the last answer
     Instant last_of_use = Clock::now();              // when it was last in service, or in the job
     Instant ends_at = never;                         // if its own allocation is running out
-    bool splits = false;  // it leaves the first allocation only since a member has come for it
-    bool has_refused_split = false;
     bool is_refused = false;       // its last drain before the end of its allocation
     bool has_only_exited = false;  // ranks, whose files can be carried without them
   };
@@ -57,7 +55,6 @@ class SchedulerWatch {
   void poll();
   void react(scheduler::ByNode<scheduler::NodeState> states);
   void note_ends_of_members(scheduler::ByNode<scheduler::NodeState>& states);
-  bool is_to_split(NodeId id, const scheduler::Roster& roster) const;
   void note_state(NodeId id, const scheduler::NodeState& state);
   void note_ranks(NodeId id, const protocol::NodeSummary& report);
   bool leaves_for_reboot(NodeId id) const;

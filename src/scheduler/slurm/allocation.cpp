@@ -94,6 +94,12 @@ std::map<std::string, std::uint32_t> cpus_of_this_allocation() {
   return cpus;
 }
 
+std::set<std::string> nodes_in_terms(std::string_view field) {
+  const std::string terms = variable(terms_variable);
+  const std::vector<std::string_view> lists = slurm::values_in(terms, field);
+  return slurm::parse_nodes(lists.empty() || lists.front() == "(null)" ? "" : lists.front());
+}
+
 }  // namespace
 
 bool in_allocation() {
@@ -110,10 +116,6 @@ std::string own_node_name() {
 
 bool in_step() {
   return !variable("SLURM_STEP_ID").empty();
-}
-
-std::optional<int> pid_of_script() {
-  return in_step() ? std::nullopt : parse_number<int>(variable("SLURM_TASK_PID"));
 }
 
 int restart_count() {
@@ -157,6 +159,7 @@ std::map<std::string, std::uint32_t> find_tasks_that_cores_hold() {
   const std::map<std::string, std::uint32_t> cpus = cpus_of_this_allocation();
   if (!per_core || cpus.empty()) return {};
   std::vector<std::string> names;
+  names.reserve(cpus.size());
   for (const auto& [name, count] : cpus) names.push_back(name);
   std::map<std::string, std::uint32_t> tasks;
   for (const auto& [name, threads] :
@@ -194,6 +197,10 @@ std::vector<std::string> options_of_terms(std::string_view job) {
     std::erase_if(options, asks_for_memory);
     options.push_back(fmt::format("--mem={}", sizes.front()));
   }
+  for (const std::string_view size : slurm::values_in(job, "MinTmpDiskNode")) {
+    if (const auto mebibytes = slurm::mebibytes_in(size); mebibytes > 0)
+      options.push_back(fmt::format("--tmp={}", mebibytes));
+  }
   if (std::ranges::count(slurm::values_in(job, "TimeLimit"), "UNLIMITED") > 0)
     options.emplace_back("--time=UNLIMITED");
   // The job's CPUs count only the threads that it uses.
@@ -209,9 +216,11 @@ std::vector<std::string> options_of_terms(std::string_view job) {
 }
 
 std::set<std::string> nodes_of_terms() {
-  const std::string terms = variable(terms_variable);
-  const std::vector<std::string_view> lists = slurm::values_in(terms, "NodeList");
-  return slurm::parse_nodes(lists.empty() ? "" : lists.front());
+  return nodes_in_terms("NodeList");
+}
+
+std::set<std::string> named_nodes_of_terms() {
+  return nodes_in_terms("ReqNodeList");
 }
 
 // The user's own options come last, and so override the others. But sbatch refuses two kinds of

@@ -127,10 +127,6 @@ const Member* Roster::find(std::string_view allocation) const {
   return found != members.end() ? &*found : nullptr;
 }
 
-bool Roster::is_unsplit(const std::string& role) const {
-  return first.contains(role) && role != own_node_name() && !allocation_of_ferry_sbatch().empty();
-}
-
 bool Roster::is_running_out(const Member& member, Instant now) const {
   if (member.is_preempted) return true;
   if (member.node.empty() || member.began == never || member.ends_at >= first_ends_at) return false;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/hostlist.h"
 #include "base/text.h"
 #include "scheduler/slurm/commands.h"
 #include "scheduler/slurm/resources.h"
@@ -34,6 +33,22 @@ std::string_view chosen(std::string_view settings, const std::string& name) {
 template <class T>
 void lower(std::optional<T>& limit, T value) {
   limit = std::min(limit.value_or(value), value);
+}
+
+// A limit and its use read "MaxJobs=4(1)", with N for none. Which record overrides which is not
+// worked out, so the lowest counts.
+std::optional<std::uint32_t> least_room(std::string_view accounts, std::string_view names) {
+  std::optional<std::uint32_t> room;
+  for (const std::string_view name : split(names, " ")) {
+    for (const std::string_view value : values_in(accounts, name)) {
+      const std::vector<std::string_view> counts = split(value, "()");
+      const auto most = counts.size() == 2 ? parse_number<std::uint32_t>(counts[0]) : std::nullopt;
+      if (!most) continue;
+      const std::uint32_t used = parse_number<std::uint32_t>(counts[1]).value_or(0);
+      lower(room, *most - std::min(used, *most));
+    }
+  }
+  return room;
 }
 
 }  // namespace
@@ -66,11 +81,6 @@ Result<bool> is_requeue_due(const std::string& first, const std::string& member)
   return !slurm::rows_of_jobs(failed).empty() && FERRY_TRY(facts_of_job(first)).can_be_requeued;
 }
 
-std::string without_nodes(const std::string& terms, const std::set<std::string>& nodes) {
-  return fmt::format("{}\nExcNodeList={}", terms,
-                     compress_hostlist(std::vector(nodes.begin(), nodes.end())));
-}
-
 SiteFacts parse_site_facts(std::string_view settings) {
   const auto has = [&](const char* name) { return !chosen(settings, name).empty(); };
   const auto lists = [&](const char* name, std::string_view word) {
@@ -80,6 +90,7 @@ SiteFacts parse_site_facts(std::string_view settings) {
           .has_prolog = has("Prolog"),
           .has_epilog = has("Epilog"),
           .has_private_directories = has("JobContainerType") || has("NamespaceType"),
+          .suspends_jobs = lists("PreemptMode", "GANG") || lists("PreemptMode", "SUSPEND"),
           .limits_jobs = lists("AccountingStorageEnforce", "limits"),
           .step_prolog = std::string(chosen(settings, "SrunProlog"))};
 }
@@ -88,19 +99,11 @@ Result<SiteFacts> facts_of_site() {
   return ask(slurm::command({"scontrol", "show", "config"})).map(parse_site_facts);
 }
 
-// A limit and its use read "MaxJobs=4(1)", with N for none. Times are in minutes. Which record
-// overrides which is not worked out, so the lowest counts.
+// Times are in minutes.
 Limits parse_limits(std::string_view accounts) {
-  Limits limits;
-  for (const char* name : {"GrpJobs", "MaxJobs", "MaxJobsPA", "MaxJobsPU"}) {
-    for (const std::string_view value : values_in(accounts, name)) {
-      const std::vector<std::string_view> counts = split(value, "()");
-      const auto most = counts.size() == 2 ? parse_number<std::uint32_t>(counts[0]) : std::nullopt;
-      if (!most) continue;
-      const std::uint32_t used = parse_number<std::uint32_t>(counts[1]).value_or(0);
-      lower(limits.more_jobs, *most - std::min(used, *most));
-    }
-  }
+  Limits limits{.more_jobs = least_room(accounts, "GrpJobs MaxJobs MaxJobsPA MaxJobsPU"),
+                .more_submissions = least_room(
+                    accounts, "GrpSubmitJobs MaxSubmitJobs MaxSubmitJobsPA MaxSubmitJobsPU")};
   for (const std::string_view value : values_in(accounts, "MaxWallPJ")) {
     if (const auto minutes = parse_number<std::uint32_t>(value); minutes > 0U)
       lower<Duration>(limits.longest_job, std::chrono::minutes(*minutes));

@@ -7,6 +7,7 @@
 #include "base/hostlist.h"
 #include "base/text.h"
 #include "base/timeouts/job.h"
+#include "base/timeouts/rejoin.h"
 #include "scheduler/slurm/commands.h"
 
 namespace ferry::scheduler {
@@ -103,6 +104,19 @@ Result<Steps> sure_steps_of(const std::string& allocation, const std::string& no
       0)
     return fail("the node that manages the allocation's steps lists none");
   return steps;
+}
+
+Result<std::vector<std::string>> await_variables_of_step(const std::string& allocation,
+                                                         const std::string& name) {
+  for (const Instant limit = Clock::now() + timeouts::agent_start; Clock::now() < limit;
+       std::this_thread::sleep_for(timeouts::borrow_retry_min)) {
+    const Steps steps = FERRY_TRY(ask_patiently(steps_of(allocation)));
+    const auto step = std::ranges::find(steps.listed, name, &Step::name);
+    if (step == steps.listed.end()) continue;
+    const std::string number = step->id.substr(step->id.rfind('.') + 1);
+    return std::vector{"SLURM_STEP_ID=" + number, "SLURM_STEPID=" + number};
+  }
+  return fail("Slurm does not list the step {} of job {}", name, allocation);
 }
 
 Result<bool> has_rebooted_node(const protocol::JobSpec& spec) {

@@ -17,7 +17,6 @@ TEST(RolesPlan, ARoleWithoutAMachineGetsOneUnlessTheScriptsAllocationHasIt) {
   const scheduler::Roster roster = roster_with("9|RUNNING|n5|101|NONE|N/A|None|ferry-77-n1|\n");
   EXPECT_TRUE(plan_role(roster, "n1", {}, true).requests);
   EXPECT_FALSE(plan_role(roster, "n0", {}, true).requests);
-  EXPECT_TRUE(plan_role(roster, "n0", {"n0"}, true).requests);
 }
 
 TEST(RolesPlan, FilesAreCarriedOnceOneSuccessorRuns) {

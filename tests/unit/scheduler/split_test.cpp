@@ -39,6 +39,8 @@ TEST(JobFacts, ARequestHasTheLargestNodesResourcesAndIsNotExclusive) {
       ElementsAre("--partition=gpu", "--qos=low", "--mem=1536", "--gres=gpu:h200:2,bandwidth:4G"));
   EXPECT_THAT(options_of_terms("MinMemoryNode=0 MemPerTres=gres:gpu:50\nCPU_IDs=0 Mem=100 GRES="),
               ElementsAre("--mem=100"));
+  EXPECT_THAT(options_of_terms("MinMemoryNode=1M MinTmpDiskNode=2G"),
+              ElementsAre("--mem=1", "--tmp=2048"));
 }
 
 TEST(SiteFacts, AreReadAsOldAndNewReleasesWriteThem) {
@@ -49,6 +51,8 @@ TEST(SiteFacts, AreReadAsOldAndNewReleasesWriteThem) {
   EXPECT_EQ(plain.step_prolog, "");
   const SiteFacts strict = parse_site_facts(
       "AccountingStorageEnforce = associations,limits\nEpilog[0] = /a\nPrivateData = jobs,usage");
+  EXPECT_TRUE(parse_site_facts("PreemptMode = GANG,SUSPEND").suspends_jobs);
+  EXPECT_FALSE(parse_site_facts("PreemptMode = REQUEUE").suspends_jobs);
   EXPECT_TRUE(strict.has_epilog && strict.hides_jobs && strict.limits_jobs);
 }
 
@@ -57,6 +61,8 @@ TEST(Limits, TheLowestCounts) {
       "GrpJobs=N(9) MaxJobs=8(1) MaxWallPJ=\nMaxWallPJ=90\nMaxJobsPU=4(2) MaxJobsAccruePU=1(0)");
   EXPECT_EQ(limits.more_jobs, 2U);
   EXPECT_EQ(limits.longest_job, 90min);
+  EXPECT_FALSE(limits.more_submissions);
+  EXPECT_EQ(parse_limits("GrpSubmitJobs=N(2) MaxSubmitJobsPU=3(1)").more_submissions, 2U);
   EXPECT_FALSE(parse_limits("MaxJobs=N(3) MaxJobs= MaxWallPJ=").more_jobs);
 }
 
