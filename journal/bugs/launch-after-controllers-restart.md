@@ -4,7 +4,7 @@
 
 **Cause.** The first guess was that Slurm 22.05 loses a job's memory if it shrinks after a restart. Plain `srun` then failed with every option for memory and CPUs, which seemed to confirm that. But it worked as soon as any step had waited for the nodes first. For some seconds after its start the controller counts all nodes as silent, and refuses a step that names one with that wrong reason. So the shrink had nothing to do with it, and any launch could fail.
 
-**Fix.** A launch of a split script waits until Slurm has heard from its machines.
+**Fix.** The decision to split, and each launch of a split script, waits until Slurm has heard from its machines.
 
 **Cost.** One more `sinfo` for each launch. A restart between that question and the step still fails the launch, as it fails `srun` under `sbatch`.
 

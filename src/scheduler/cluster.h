@@ -14,8 +14,8 @@ struct NodeState {
   bool is_draining = false;    // it is to get no further job
   bool is_failing = false;     // it is expected to fail soon
   bool awaits_reboot = false;  // the scheduler reboots it once no allocation has it
-  bool is_silent = false;      // it has not answered, as for some time after the controller's start
-  std::string text;            // only for people
+  bool is_silent = false;  // it has yet to answer, as after the controller's start, and is not down
+  std::string text;        // only for people
 };
 
 // A node that the scheduler does not know is left out of the answer.

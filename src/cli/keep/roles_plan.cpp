@@ -35,6 +35,10 @@ void Standstill::note(DrainPace pace, Instant now) {
   since_ = pace == DrainPace::stands_still ? now : never;
 }
 
+bool are_ranks_stuck(const std::set<JobId>& live, std::optional<JobId> refused, bool stands_still) {
+  return (refused && live.contains(*refused)) || (stands_still && !live.empty());
+}
+
 Warned next_warning(const EndOfHolder& end, const std::optional<scheduler::Warning>& asked,
                     Warned so_far, Instant now) {
   const Duration notice = end.ends_at - end.noticed;

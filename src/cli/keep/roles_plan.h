@@ -45,6 +45,10 @@ class Standstill {
   Duration length_{};
 };
 
+// A drain also fails if its run ends meanwhile, and the files then move alone. So only the `live`
+// runs count, which still have ranks on the machine.
+bool are_ranks_stuck(const std::set<JobId>& live, std::optional<JobId> refused, bool stands_still);
+
 struct EndOfHolder {
   Instant noticed;
   Instant ends_at;

@@ -8,29 +8,35 @@
 namespace ferry::cli {
 namespace {
 
+bool has_ranks(const protocol::NodeReport& report) {
+  return !std::ranges::all_of(report.ranks, &protocol::RankReport::exited);
+}
+
 DrainPace pace_of(const protocol::NodeReport& report) {
   const auto is_past_prepare = [](const protocol::MoveReport& move) {
     return move.phase != protocol::MovePhase::prepare;
   };
   if (std::ranges::any_of(report.moves, is_past_prepare)) return DrainPace::copies;
-  const bool has_ranks = !std::ranges::all_of(report.ranks, &protocol::RankReport::exited);
-  return has_ranks && report.drain_under_way && !report.awaits_machine && report.moves.empty()
+  return has_ranks(report) && report.drain_under_way && !report.awaits_machine &&
+                 report.moves.empty()
              ? DrainPace::stands_still
              : DrainPace::unknown;
 }
 
 }  // namespace
 
-DrainPace look_at_drain(const std::string& machine) {
-  DrainPace pace = DrainPace::unknown;
+RunsOnMachine look_at_runs(const std::string& machine) {
+  RunsOnMachine runs;
   for (const Contact& contact : agent::read_contacts()) {
     const auto node = contact.find_node(machine);
     if (!node) continue;
     const Result<protocol::tree::Overview> overview = inquire(contact);
-    if (overview && *node < overview->nodes.size())
-      pace = std::max(pace, pace_of(overview->nodes[*node].report));
+    if (!overview || *node >= overview->nodes.size()) continue;
+    const protocol::NodeReport& report = overview->nodes[*node].report;
+    runs.pace = std::max(runs.pace, pace_of(report));
+    if (has_ranks(report) && !overview->facts.ending) runs.live.insert(contact.credentials.job);
   }
-  return pace;
+  return runs;
 }
 
 }  // namespace ferry::cli

@@ -6,7 +6,10 @@
 
 namespace ferry::cli {
 
-// Of the runs that have ranks on that machine.
-DrainPace look_at_drain(const std::string& machine);
+struct RunsOnMachine {
+  std::set<JobId> live;  // that have ranks there, and are not ending
+  DrainPace pace = DrainPace::unknown;
+};
+RunsOnMachine look_at_runs(const std::string& machine);
 
 }  // namespace ferry::cli

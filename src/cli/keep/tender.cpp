@@ -174,9 +174,11 @@ void Tender::warn(Role& role, const Member& holder, bool has_successor) {
   role.noticed_end = std::min(role.noticed_end, Clock::now());
   if (!has_begun_) return;
   if (role.warned == Warned::with_sigterm || (!warning_ && !holder.is_preempted)) return;
-  role.standstill.note(look_at_drain(holder.node), Clock::now());
-  const bool is_refused = has_refused_drain(holder.allocation) ||
-                          role.standstill.shows_refusal(holder.ends_at - role.noticed_end);
+  const RunsOnMachine runs = look_at_runs(holder.node);
+  role.standstill.note(runs.pace, Clock::now());
+  const bool is_refused =
+      are_ranks_stuck(runs.live, find_refused_drain(holder.allocation),
+                      role.standstill.shows_refusal(holder.ends_at - role.noticed_end));
   const EndOfHolder end{role.noticed_end, holder.ends_at, holder.is_preempted, has_successor,
                         is_refused};
   const Warned next = next_warning(end, warning_, role.warned, Clock::now());

@@ -37,6 +37,16 @@ Result<std::string> text_of_script(const std::string& first) {
   return wrapped ? wrapped->text : text;
 }
 
+// A controller that has just started has yet to hear from the nodes, and starts no step on them.
+Result<scheduler::ByNode<scheduler::NodeState>> await_states(const std::set<std::string>& nodes) {
+  const auto question = scheduler::states_of(std::vector(nodes.begin(), nodes.end()));
+  for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
+    auto states = FERRY_TRY(scheduler::ask_patiently(question));
+    if (std::ranges::none_of(states, [](const auto& node) { return node.second.is_silent; }))
+      return states;
+  }
+}
+
 // A large array must cost the controller little, so nothing is asked that cannot change the plan.
 Result<SplitFacts> survey(const std::string& first, const ShapeNote& note) {
   SplitFacts facts{.job = FERRY_TRY(scheduler::facts_of_job(first)),
@@ -55,8 +65,7 @@ Result<SplitFacts> survey(const std::string& first, const ShapeNote& note) {
   facts.has_other_steps = FERRY_TRY(has_steps_on(first, others));
   facts.do_others_wait = FERRY_TRY(
       scheduler::patiently([&] { return scheduler::do_others_wait_for(first, facts.job.nodes); }));
-  auto states = FERRY_TRY(
-      scheduler::ask_patiently(scheduler::states_of(std::vector(others.begin(), others.end()))));
+  auto states = FERRY_TRY(await_states(facts.job.nodes));
   facts.has_node_out_of_service =
       std::ranges::any_of(others, [&](const auto& node) { return !states[node].in_service; });
   return facts;

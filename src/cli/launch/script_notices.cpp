@@ -1,6 +1,7 @@
 #include "cli/launch/script_notices.h"
 
 #include "base/log.h"
+#include "base/text.h"
 #include "cli/launch/allocation_notes.h"
 #include "scheduler/allocation.h"
 #include "scheduler/needed_nodes.h"
@@ -23,12 +24,12 @@ void warn_of_outdated_variables() {
       variables->at("SLURM_JOB_NODELIST"));
 }
 
-Result<> note_refused_drain(const std::string& member, bool is_refused) {
-  return write_allocation_note(member, "refused", is_refused ? "yes\n" : "");
+Result<> note_refused_drain(const std::string& member, std::optional<JobId> run) {
+  return write_allocation_note(member, "refused", run ? std::to_string(*run) : "");
 }
 
-bool has_refused_drain(const std::string& member) {
-  return !read_allocation_note(member, "refused").empty();
+std::optional<JobId> find_refused_drain(const std::string& member) {
+  return parse_number<JobId>(read_allocation_note(member, "refused"));
 }
 
 }  // namespace ferry::cli

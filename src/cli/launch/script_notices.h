@@ -13,8 +13,8 @@ void warn_of_needed_nodes_once(const protocol::JobSpec& spec, bool is_stand_in);
 // After a job, if nodes have left the allocation during it.
 void warn_of_outdated_variables();
 
-// Whether ranks have failed to leave a member that Slurm is about to end, and no new try has begun.
-Result<> note_refused_drain(const std::string& member, bool is_refused);
-bool has_refused_drain(const std::string& member);
+// The run whose ranks have failed to leave a member that Slurm is about to end, until a new try.
+Result<> note_refused_drain(const std::string& member, std::optional<JobId> run);
+std::optional<JobId> find_refused_drain(const std::string& member);
 
 }  // namespace ferry::cli

@@ -104,9 +104,7 @@ Result<std::string> find_silent_machines(const protocol::JobSpec& spec, const Sc
     machines.push_back(member != nullptr ? member->node : node.name);
   }
   auto states = FERRY_TRY(scheduler::ask(scheduler::states_of(machines)));
-  std::erase_if(machines, [&](const std::string& name) {
-    return !states[name].is_silent || states[name].is_down;
-  });
+  std::erase_if(machines, [&](const std::string& name) { return !states[name].is_silent; });
   return machines.empty() ? "" : "Slurm to hear from " + compress_hostlist(machines);
 }
 

@@ -294,7 +294,9 @@ void SchedulerWatch::drain(const Nodes& nodes) {
 void SchedulerWatch::note_refusal(NodeId id, bool is_refused) {
   if (nodes_[id].ends_at == never || std::exchange(nodes_[id].is_refused, is_refused) == is_refused)
     return;
-  if (const Result<> noted = note_refused_drain(spec_.nodes[id].allocation, is_refused); !noted)
+  if (const Result<> noted = note_refused_drain(
+          spec_.nodes[id].allocation, is_refused ? std::optional(spec_.id) : std::nullopt);
+      !noted)
     log_warning("scheduler: cannot note a refused drain: {}", noted.error().message);
 }
 

@@ -57,7 +57,7 @@ NodeState parse_state(std::string_view text) {
           .is_draining = has_any(words, {"drain"}),
           .is_failing = has_any(words, {"fail"}),
           .awaits_reboot = has_any(words, {"reboot_requested"}),
-          .is_silent = has_any(words, {"not_responding", "unknown"}),
+          .is_silent = has_any(words, {"not_responding", "unknown"}) && !has_any(words, {"down"}),
           .text = std::string(text)};
 }
 

@@ -66,6 +66,13 @@ TEST(Standstill, OnlyTimeWithoutAMoveCountsAndACopyEndsIt) {
   EXPECT_FALSE(standstill.shows_refusal(40s));
 }
 
+TEST(StuckRanks, ADrainThatFailsSinceItsRunHasEndedIsNoRefusal) {
+  EXPECT_TRUE(are_ranks_stuck({1}, 1, false));
+  EXPECT_TRUE(are_ranks_stuck({1}, std::nullopt, true));
+  EXPECT_FALSE(are_ranks_stuck({}, 1, true));
+  EXPECT_FALSE(are_ranks_stuck({2}, 1, false));
+}
+
 TEST(NextWarning, RanksThatCannotLeaveGetWhatSlurmWouldSend) {
   using enum Warned;
   const Instant start{};
