@@ -33,13 +33,17 @@ struct AllocatedNode {
 // Those that have left the allocation are among them, where they were.
 Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_cpus_per_task);
 
+// How many tasks srun starts on each node at most, if the job limits those on a core. Blocks.
+std::map<std::string, std::uint32_t> find_tasks_that_cores_hold();
+
 // Empty unless the allocation is heterogeneous. All else here is about its first component.
 using Component = std::vector<AllocatedNode>;
 Result<std::vector<Component>> own_components();
 
 Result<std::string> describe_own_allocation();                    // in the scheduler's words
 std::vector<std::string> options_of_terms(std::string_view job);  // for a request, by such words
-std::set<std::string> nodes_of_terms();  // all that a split script knows, by terms_variable
+std::set<std::string> named_nodes_of_terms();  // those that the job has asked for by name
+std::set<std::string> nodes_of_terms();        // all that a split script knows, by terms_variable
 
 // At the launch: notes in the spec what a second allocation has to ask for.
 void note_terms_of_allocation(protocol::JobSpec& spec);

@@ -75,9 +75,8 @@ StoreEntries stores_for_others(std::optional<JobId> job, const std::string& self
 }
 
 Inbox::Address with_surroundings(Inbox::Address address, const std::string& self) {
-  constexpr const char* subject = ".news";
-  const std::string writer = address.tenure.serves_script ? "borrowed" : address.first_node;
-  address.news_prefix = record_path(address.job, writer, subject);
+  const std::string writer = address.tenure.serves_script ? borrowed_writer : address.first_node;
+  address.news_prefix = record_path(address.job, writer, news_extension);
   address.find_others_news_prefixes = [own = address.job, writer,
                                        here = address.first_node](const std::string& node) {
     std::vector<std::string> prefixes;
@@ -88,7 +87,7 @@ Inbox::Address with_surroundings(Inbox::Address address, const std::string& self
       if (store.first_node == node) away.insert(store.job);
     }
     for (const JobId job : away) {
-      if (job != own) prefixes.push_back(record_path(job, writer, subject));
+      if (job != own) prefixes.push_back(record_path(job, writer, news_extension));
     }
     return prefixes;
   };

@@ -8,9 +8,8 @@ RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
   const bool is_first = roster.first.contains(role);
   RolePlan plan{.holder = is_first ? nullptr : roster.find(recorded)};
   if (!is_first && plan.holder == nullptr) plan.holder = roster.holder_of(role);
-  const bool is_wanted = is_first
-                             ? leaving.contains(role)
-                             : plan.holder == nullptr || leaving.contains(plan.holder->allocation);
+  const bool is_wanted =
+      !is_first && (plan.holder == nullptr || leaving.contains(plan.holder->allocation));
   for (const scheduler::Member& member : roster.members) {
     if (member.role != role || &member == plan.holder) continue;
     const bool is_fit = plan.successor == nullptr && !leaving.contains(member.allocation);
@@ -21,7 +20,7 @@ RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
     }
   }
   plan.requests = is_wanted && plan.successor == nullptr;
-  plan.carries = is_wanted && (is_first || plan.holder != nullptr) && plan.successor != nullptr &&
+  plan.carries = is_wanted && plan.holder != nullptr && plan.successor != nullptr &&
                  !plan.successor->node.empty();
   return plan;
 }
@@ -34,6 +33,10 @@ void Standstill::note(DrainPace pace, Instant now) {
   if (pace == DrainPace::copies) length_ = {};
   if (pace == DrainPace::stands_still && since_ != never) length_ += now - since_;
   since_ = pace == DrainPace::stands_still ? now : never;
+}
+
+bool are_ranks_stuck(const std::set<JobId>& live, std::optional<JobId> refused, bool stands_still) {
+  return (refused && live.contains(*refused)) || (stands_still && !live.empty());
 }
 
 Warned next_warning(const EndOfHolder& end, const std::optional<scheduler::Warning>& asked,

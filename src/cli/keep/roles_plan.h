@@ -16,10 +16,10 @@ struct RolePlan {
   std::vector<std::string> needless;             // allocations to end
 };
 
-// `leaving` has the allocations whose node Slurm wants back, or that are running out, and the
-// roles that are to leave the first allocation. A running job may have asked for a successor by
-// itself, and may have ranks there. So one is needless only if the role `is_free` of jobs.
-// The holder is the `recorded` allocation if that runs, and otherwise the oldest.
+// `leaving` has the allocations whose node Slurm wants back, or that are running out. A running job
+// may have asked for a successor by itself, and may have ranks there. So one is needless only if
+// the role `is_free` of jobs. The holder is the `recorded` allocation if that runs, and otherwise
+// the oldest.
 RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
                    const std::set<std::string>& leaving, bool is_free,
                    const std::string& recorded = {});
@@ -44,6 +44,10 @@ class Standstill {
   Instant since_ = never;  // the last look, if it stood still then
   Duration length_{};
 };
+
+// A drain also fails if its run ends meanwhile, and the files then move alone. So only the `live`
+// runs count, which still have ranks on the machine.
+bool are_ranks_stuck(const std::set<JobId>& live, std::optional<JobId> refused, bool stands_still);
 
 struct EndOfHolder {
   Instant noticed;

@@ -1,6 +1,7 @@
 // How the tender begins: it decides the job's shape, and splits the job.
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -10,7 +11,6 @@
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
 #include "cli/keep/split_plan.h"
-#include "cli/keep/sweeper.h"
 #include "cli/keep/tender.h"
 #include "cli/keep/wrapped_script.h"
 #include "cli/script/job_shape.h"
@@ -31,17 +31,31 @@ Result<bool> has_steps_on(const std::string& first, const std::set<std::string>&
   });
 }
 
+Result<std::string> text_of_script(const std::string& first) {
+  const std::string text = FERRY_TRY(scheduler::script_of(first));
+  const Result<WrappedScript> wrapped = unwrap(text);
+  return wrapped ? wrapped->text : text;
+}
+
+// A controller that has just started has yet to hear from the nodes, and starts no step on them.
+Result<scheduler::ByNode<scheduler::NodeState>> await_states(const std::set<std::string>& nodes) {
+  const auto question = scheduler::states_of(std::vector(nodes.begin(), nodes.end()));
+  for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
+    auto states = FERRY_TRY(scheduler::ask_patiently(question));
+    if (std::ranges::none_of(states, [](const auto& node) { return node.second.is_silent; }))
+      return states;
+  }
+}
+
 // A large array must cost the controller little, so nothing is asked that cannot change the plan.
 Result<SplitFacts> survey(const std::string& first, const ShapeNote& note) {
   SplitFacts facts{.job = FERRY_TRY(scheduler::facts_of_job(first)),
                    .other_launchers = find_other_launchers(),
-                   .has_staged_files = note.shape() == Shape::staged,
                    .has_waited_in_vain = note.has_waited_in_vain()};
   for (const auto& node : scheduler::own_nodes(std::nullopt).value_or(scheduler::Component()))
     facts.listed_nodes.insert(node.name);
-  if (plan_split(facts).way == SplitPlan::Way::stays_whole) return facts;
-  facts.script = FERRY_TRY(scheduler::script_of(first));
-  if (const Result<WrappedScript> wrapped = unwrap(facts.script)) facts.script = wrapped->text;
+  if (find_reason_to_stay_whole(facts)) return facts;
+  facts.script = FERRY_TRY(text_of_script(first));
   std::set<std::string> others = facts.job.nodes;
   others.erase(scheduler::own_node_name());
   if (others.empty()) return facts;
@@ -51,8 +65,7 @@ Result<SplitFacts> survey(const std::string& first, const ShapeNote& note) {
   facts.has_other_steps = FERRY_TRY(has_steps_on(first, others));
   facts.do_others_wait = FERRY_TRY(
       scheduler::patiently([&] { return scheduler::do_others_wait_for(first, facts.job.nodes); }));
-  auto states = FERRY_TRY(
-      scheduler::ask_patiently(scheduler::states_of(std::vector(others.begin(), others.end()))));
+  auto states = FERRY_TRY(await_states(facts.job.nodes));
   facts.has_node_out_of_service =
       std::ranges::any_of(others, [&](const auto& node) { return !states[node].in_service; });
   return facts;
@@ -84,29 +97,17 @@ Fd open_errors(const std::string& path) {
 Result<Tender> split_job(ShapeNote& note, Fd& errors) {
   const std::string first = scheduler::own_allocation();
   const SplitFacts facts = FERRY_TRY(survey(first, note));
-  const SplitPlan plan = plan_split(facts);
-  if (plan.way == SplitPlan::Way::stays_whole) return fail("{}", plan.reason);
-  // Slurm frees a node that a job gives up while that job's epilog still runs there.
-  const std::string terms = facts.site.has_epilog
-                                ? scheduler::without_nodes(facts.job.terms, facts.job.nodes)
-                                : facts.job.terms;
+  if (const auto reason = find_reason_to_stay_whole(facts)) return fail("{}", *reason);
+  const std::string& terms = facts.job.terms;
   setenv(scheduler::sbatch_variable, first.c_str(), 1);
   setenv(scheduler::terms_variable, terms.c_str(), 1);
   errors = open_errors(facts.job.error_file);
   Tender tender = FERRY_TRY(prepare_tender(facts.script));
   FERRY_TRY(tender.check_requests());
-  FERRY_TRY(scheduler::patiently(start_sweeper));
-  if (plan.way == SplitPlan::Way::in_place) {
-    FERRY_TRY(note.write(Shape::splitting, terms));
-    FERRY_TRY(tender.split());
-    if (const Result<> noted = note.write(Shape::split, terms); !noted)
-      log_warning("scheduler: cannot note the end of the split: {}", noted.error().message);
-    return tender;
-  }
-  FERRY_TRY(note.write(Shape::split, terms));
-  say("{}, so each node stays in the script's allocation until another has come for it; until "
-      "then, its preemption ends the job",
-      plan.reason);
+  FERRY_TRY(note.write(Shape::splitting, terms));
+  FERRY_TRY(tender.split());
+  if (const Result<> noted = note.write(Shape::split, terms); !noted)
+    log_warning("scheduler: cannot note the end of the split: {}", noted.error().message);
   return tender;
 }
 
@@ -114,9 +115,38 @@ Result<Tender> split_job(ShapeNote& note, Fd& errors) {
 Result<Tender> request_all_nodes(ShapeNote& note, Fd& errors) {
   errors = Fd(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0));
   Tender tender = FERRY_TRY(prepare_tender(""));
+  tender.note_sweeper();
   FERRY_TRY(tender.split());
   FERRY_TRY(note.write(Shape::split, scheduler::variable(scheduler::terms_variable)));
   return tender;
+}
+
+// All that a tender knows is in Slurm's queue and in the script's notes.
+Result<Tender> take_over(ShapeNote&, Fd& errors) {
+  const std::string first = scheduler::own_allocation();
+  errors = open_errors(FERRY_TRY(scheduler::facts_of_job(first)).error_file);
+  return Tender::make(find_warning(FERRY_TRY(text_of_script(first))));
+}
+
+// A job that names a node may have come for the files on its disk.
+std::vector<std::string> requests_that_any_node_serves(const scheduler::Roster& roster) {
+  const std::set<std::string> named = scheduler::named_nodes_of_terms();
+  std::vector<std::string> ids;
+  for (const scheduler::Member& member : roster.members) {
+    if (member.node.empty() && !named.contains(member.role)) ids.push_back(member.allocation);
+  }
+  return ids;
+}
+
+// Each tender begins as a copy of this process.
+void keep_tending(Tender& tender) {
+  for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
+    const pid_t child = fork();
+    if (child <= 0) return tender.tend();
+    int status = 0;
+    if (TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) < 0 || !WIFSIGNALED(status)) return;
+    say("`ferry keep --tend` has died, and runs again");
+  }
 }
 
 std::optional<Tender> begin_tending() {
@@ -126,12 +156,17 @@ std::optional<Tender> begin_tending() {
   ShapeNote& note = *read;
   const bool has_own_node = !scheduler::allocation_of_ferry_sbatch().empty();
   Fd errors;
-  Result<Tender> tender = (has_own_node ? request_all_nodes : split_job)(note, errors);
+  const auto begin = !note.is_undecided() ? take_over
+                     : has_own_node       ? request_all_nodes
+                                          : split_job;
+  Result<Tender> tender = begin(note, errors);
   if (tender) {
     dup2(errors.get(), STDERR_FILENO);
     return std::move(*tender);
   }
-  if (has_own_node) {
+  if (begin == take_over) {
+    say("a node that Slurm takes between two runs may end the job: {}", tender.error().message);
+  } else if (has_own_node) {
     say("{}", tender.error().message);
     if (const Result<> noted = note.write(Shape::whole); !noted) say("{}", noted.error().message);
   } else {
@@ -151,7 +186,7 @@ Result<int> tend_script() {
   const pid_t child = fork();
   if (child < 0) return fail_errno("cannot start a process");
   if (child > 0) return 0;
-  if (std::optional<Tender> tender = begin_tending()) tender->tend();
+  if (std::optional<Tender> tender = begin_tending()) keep_tending(*tender);
   return 0;
 }
 
@@ -210,7 +245,8 @@ void Tender::await_nodes() {
     };
     if (!roster->has_first || roster->is_ending || std::ranges::all_of(roles_, has_machine)) return;
     if (Clock::now() > patience) {
-      if (!scheduler::end_allocations(roster->waiting())) continue;
+      need_sweeper();
+      if (!scheduler::end_allocations(requests_that_any_node_serves(*roster))) continue;
       patience = never;
       say("the script waits, since Slurm has not given all of its nodes again");
     } else if (Clock::now() > limit) {

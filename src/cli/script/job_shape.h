@@ -2,16 +2,17 @@
 // that, once, and a note tells the later ones.
 #pragma once
 
+#include <functional>
+
 #include "base/fd.h"
 
 namespace ferry::cli {
 
 enum class Shape : std::uint8_t {
   undecided,
-  staged,     // undecided, and sbcast has put files on the nodes
   whole,      // for good. So is a job that `ferry sbatch` has not submitted
   splitting,  // the job may have shrunk, and the nodes have not all come again
-  split,      // or the nodes move out
+  split,
 };
 
 // Unless the shape is decided, it does not change while this exists.
@@ -25,7 +26,7 @@ class ShapeNote {
   static Result<ShapeNote> read(Fd lock);
 
   Shape shape() const { return shape_; }
-  bool is_undecided() const { return shape_ == Shape::undecided || shape_ == Shape::staged; }
+  bool is_undecided() const { return shape_ == Shape::undecided; }
   bool has_waited_in_vain() const { return has_waited_in_vain_; }  // before a requeue
   int lock() const { return lock_.get(); }
 
@@ -46,6 +47,9 @@ Fd open_errors_of_script(const std::string& path);
 
 // Before a launch is planned. Gives undecided, whole or split, and decides nothing.
 Shape learn_shape();
+
+// For a job that is split. Of launches side by side, only one starts it.
+Result<> restart_tender_unless(const std::function<bool()>& lives);
 
 // Decides the shape, and starts the process that keeps the roles' machines. With a node for the
 // script alone, the variables say already that the job is split.

@@ -5,6 +5,7 @@
 
 #include "base/hostlist.h"
 #include "base/text.h"
+#include "scheduler/cluster.h"
 #include "scheduler/members.h"
 #include "scheduler/slurm/commands.h"
 #include "scheduler/slurm/resources.h"
@@ -93,6 +94,12 @@ std::map<std::string, std::uint32_t> cpus_of_this_allocation() {
   return cpus;
 }
 
+std::set<std::string> nodes_in_terms(std::string_view field) {
+  const std::string terms = variable(terms_variable);
+  const std::vector<std::string_view> lists = slurm::values_in(terms, field);
+  return slurm::parse_nodes(lists.empty() || lists.front() == "(null)" ? "" : lists.front());
+}
+
 }  // namespace
 
 bool in_allocation() {
@@ -144,6 +151,25 @@ Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_c
   return nodes;
 }
 
+// $SLURM_TASKS_PER_NODE counts threads as room. With --threads-per-core, the job's CPUs are only
+// those that it uses.
+std::map<std::string, std::uint32_t> find_tasks_that_cores_hold() {
+  const auto per_core = parse_number<std::uint32_t>(variable("SLURM_NTASKS_PER_CORE"));
+  const auto used = parse_number<std::uint32_t>(variable("SLURM_THREADS_PER_CORE"));
+  const std::map<std::string, std::uint32_t> cpus = cpus_of_this_allocation();
+  if (!per_core || cpus.empty()) return {};
+  std::vector<std::string> names;
+  names.reserve(cpus.size());
+  for (const auto& [name, count] : cpus) names.push_back(name);
+  std::map<std::string, std::uint32_t> tasks;
+  for (const auto& [name, threads] :
+       ask_for_launch(cpus_of_each_core(names)).value_or(ByNode<std::uint32_t>())) {
+    const std::uint32_t on_core = std::max(std::min(threads, used.value_or(threads)), 1U);
+    if (cpus.contains(name)) tasks[name] = (cpus.at(name) + on_core - 1) / on_core * *per_core;
+  }
+  return tasks;
+}
+
 Result<std::string> describe_own_allocation() {
   return ask(slurm::details_of(own_allocation())).map(slurm::with_largest_node);
 }
@@ -171,6 +197,10 @@ std::vector<std::string> options_of_terms(std::string_view job) {
     std::erase_if(options, asks_for_memory);
     options.push_back(fmt::format("--mem={}", sizes.front()));
   }
+  for (const std::string_view size : slurm::values_in(job, "MinTmpDiskNode")) {
+    if (const auto mebibytes = slurm::mebibytes_in(size); mebibytes > 0)
+      options.push_back(fmt::format("--tmp={}", mebibytes));
+  }
   if (std::ranges::count(slurm::values_in(job, "TimeLimit"), "UNLIMITED") > 0)
     options.emplace_back("--time=UNLIMITED");
   // The job's CPUs count only the threads that it uses.
@@ -186,9 +216,11 @@ std::vector<std::string> options_of_terms(std::string_view job) {
 }
 
 std::set<std::string> nodes_of_terms() {
-  const std::string terms = variable(terms_variable);
-  const std::vector<std::string_view> lists = slurm::values_in(terms, "NodeList");
-  return slurm::parse_nodes(lists.empty() ? "" : lists.front());
+  return nodes_in_terms("NodeList");
+}
+
+std::set<std::string> named_nodes_of_terms() {
+  return nodes_in_terms("ReqNodeList");
 }
 
 // The user's own options come last, and so override the others. But sbatch refuses two kinds of

@@ -17,7 +17,6 @@ TEST(RolesPlan, ARoleWithoutAMachineGetsOneUnlessTheScriptsAllocationHasIt) {
   const scheduler::Roster roster = roster_with("9|RUNNING|n5|101|NONE|N/A|None|ferry-77-n1|\n");
   EXPECT_TRUE(plan_role(roster, "n1", {}, true).requests);
   EXPECT_FALSE(plan_role(roster, "n0", {}, true).requests);
-  EXPECT_TRUE(plan_role(roster, "n0", {"n0"}, true).requests);
 }
 
 TEST(RolesPlan, FilesAreCarriedOnceOneSuccessorRuns) {
@@ -65,6 +64,13 @@ TEST(Standstill, OnlyTimeWithoutAMoveCountsAndACopyEndsIt) {
   EXPECT_TRUE(standstill.shows_refusal(40s));
   standstill.note(copies, now + 1s);
   EXPECT_FALSE(standstill.shows_refusal(40s));
+}
+
+TEST(StuckRanks, ADrainThatFailsSinceItsRunHasEndedIsNoRefusal) {
+  EXPECT_TRUE(are_ranks_stuck({1}, 1, false));
+  EXPECT_TRUE(are_ranks_stuck({1}, std::nullopt, true));
+  EXPECT_FALSE(are_ranks_stuck({}, 1, true));
+  EXPECT_FALSE(are_ranks_stuck({2}, 1, false));
 }
 
 TEST(NextWarning, RanksThatCannotLeaveGetWhatSlurmWouldSend) {
