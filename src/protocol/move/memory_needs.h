@@ -13,14 +13,16 @@ constexpr std::size_t streams_min = 2;
 // A state stream's thread, buffers and socket.
 constexpr std::uint64_t stream_bytes = 6 * mebibyte;
 
-// What an agent takes for a transfer on the fewest streams.
-constexpr std::uint64_t pool_bytes_min = streams_min * stream_bytes;
-
-// And for each of its ranks, whatever the size: threads, the lists of mappings and files, the
-// image.
+// What an agent takes for each rank, whatever its size: threads, the image, and lists of its files.
 constexpr std::uint64_t rank_work_bytes = mebibyte;
 
-// It also keeps a digest of 32 bytes for each page.
+// And for a transfer's streams. Their figure has room for the work on one rank.
+constexpr std::uint64_t pool_bytes(std::size_t streams) {
+  return streams * stream_bytes - rank_work_bytes;
+}
+constexpr std::uint64_t pool_bytes_min = pool_bytes(streams_min);
+
+// For each rank it also keeps a digest of 32 bytes for each page.
 constexpr std::uint64_t digest_bytes(std::uint64_t rank_bytes) {
   return rank_bytes / 128;
 }

@@ -248,7 +248,7 @@ Bookings::Extras Bookings::add_extras(move::MoveId transfer, std::span<const Arr
                 move::streams_that_fit(room.bytes_at_peaks / shares)});
   extras.takes_wide_lanes =
       has_descriptors_for_wide_lanes(move_context_.running_ranks() + bookings_.size());
-  stream_bytes_.at(transfer) = extras.streams_max * move::stream_bytes;
+  stream_bytes_.at(transfer) = move::pool_bytes(extras.streams_max);
   room.take(stream_bytes_.at(transfer) - move::pool_bytes_min);
   for (const Arrival& arrival : arrivals) {
     extras.twin_obstacles[arrival.rank] =
