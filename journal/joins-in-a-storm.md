@@ -6,7 +6,7 @@
 
 | Before, for each machine | Now |
 |---|---|
-| A join made roll calls of the whole job, to find the root and a fresh spec | Any agent names the root, which is asked directly. No rank can be in a vacant place, so nothing needs a roll call |
+| A join made roll calls of the whole job, to find the root and a fresh spec | Any agent names the root, which is asked directly. No rank can be in a vacant place, so only an agent that misses ranks still causes a roll call |
 | The watch fetched the spec, and made a roll call to vacate a place, in its loop | A worker settles all open changes in one round, with one roll call and one spec |
 | Every agent rewrote its contact file | At most once in 2 s |
 | A search doubled its calls at each closed port, and made up to 128 | It replaces such a call by one other. A storm had 20,000 to 25,000 connections, and now has about 7,000; spares take 3,100 |

@@ -82,15 +82,17 @@ Result<> replace_machine(const Contact& contact, const protocol::ledger::Replace
   return ask_root(contact, FERRY_TRY(inquire(contact)), replacement);
 }
 
-// Takes two calls in a job of any size.
-Result<protocol::LaunchReply> call_root(const Contact& contact,
-                                        const protocol::LaunchRequest& request) {
+// Takes two calls in a job of any size. But an agent that misses ranks may be cut off, and take
+// itself for the root.
+Result<protocol::LaunchReply> call_root(Contact contact, const protocol::LaunchRequest& request) {
   net::Loop loop;
   const Reached reached = FERRY_TRY(
       await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); }));
   const auto* serving = std::get_if<protocol::Serving>(&reached.reply);
   if (serving == nullptr) return fail("job {} names no root", contact.name);
-  return ask_agent(serving->root, contact.credentials, request);
+  if (!serving->misses_ranks) return ask_agent(serving->root, contact.credentials, request);
+  const NodeId root = FERRY_TRY(inquire_and_update(contact)).root;
+  return ask_agent(contact.nodes.at(root).address, contact.credentials, request);
 }
 
 // No rank can be in a vacant place, so this needs no roll call. An order whose answer was lost may
