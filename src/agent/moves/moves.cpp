@@ -99,10 +99,9 @@ std::uint64_t Moves::find_cap() {
 LateWarning::Standing Moves::find_standing() {
   using enum LateWarning::Standing;
   if (move_context_.ended || move_context_.running_ranks() == 0) return empty;
-  if (!move_context_.leaving.empty()) return leaving;
   const DrainDriver* task = find_drain();
-  if (task == nullptr) return given_up;
-  return task->machine().has_time_for_machine() ? leaving : held_up;
+  if (task == nullptr) return move_context_.leaving.empty() ? given_up : leaving;
+  return task->machine().is_held_up() ? held_up : leaving;
 }
 
 std::uint32_t Moves::stalls_ready() const {

@@ -116,6 +116,19 @@ double DrainTask::share_to_send(const NodeState& node) const {
   return 1 - sent / (1 + static_cast<double>(cargo_of(node).bytes));
 }
 
+// On a busy node an inspection takes seconds. So an attempt that follows a failure is no way out
+// until it has been prepared.
+bool DrainTask::finds_no_way(const NodeState& node) const {
+  if (awaits_machine_ && !crowds_) return false;
+  return std::ranges::all_of(node.leaving, [this](const auto& each) {
+    const auto& [rank, move] = each;
+    const bool is_prepared =
+        move.precopying || move.awaits_method || move.sends_cargo_ahead || !move.preparing;
+    return attempts_.contains(rank) && !attempts_.at(rank).last_reason.empty() &&
+           (move.is_failing || !is_prepared);
+  });
+}
+
 void DrainTask::warn_if_late(const NodeState& node, Instant now) {
   if (is_late_ || !is_drain() || !is_before_deadline(now)) return;
   const std::optional<Duration> all = copy_time(node);

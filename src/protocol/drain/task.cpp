@@ -150,6 +150,7 @@ void DrainTask::advance(const NodeState& node, Instant now) {
   }
   if (moving_.empty() && !request_) common_stalls_.stand_aside(now);
   if (!moving_.empty()) common_stalls_.take_part();
+  is_held_up_ = finds_no_way(node);
   moving_.empty() ? complete_if_due(node, now) : obstacle_.clear();
 }
 

@@ -199,7 +199,7 @@ class DrainTask {
   bool wants_pace(const NodeState& node) const;  // whether on_pace() could still change the plan
   bool is_drain() const { return !ranks_ && !options_.dry_run; }
   bool awaits_machine() const { return awaits_machine_ && !done_ && !cancelled(); }
-  bool has_time_for_machine() const { return awaits_machine() && !crowds_; }
+  bool is_held_up() const { return is_held_up_; }  // as in Lateness, at the last advance()
   // For the node's report, which must go to the root at once when this changes.
   std::uint32_t stalls_ready() const { return common_stalls_.stalls_ready(); }
   bool cancelled() const { return !cancel_reason_.empty(); }
@@ -312,6 +312,7 @@ class DrainTask {
   void leave(const LeaveNode& bad, const NodeState& node);
   Cargo cargo_of(const NodeState& node) const;
   double share_to_send(const NodeState& node) const;
+  bool finds_no_way(const NodeState& node) const;
   void warn_if_late(const NodeState& node, Instant now);
   void confirm_lateness(const NodeState& node, Instant now);
   void supervise_cargo(const NodeState& node, Instant now);
@@ -377,7 +378,8 @@ class DrainTask {
   bool awaits_deadline_ = false;
   Instant signal_due_ = never;  // set with awaits_deadline_
   bool has_signalled_ = false;  // only turns true
-  Instant next_tick_;           // at most timeouts::drain_tick ahead
+  bool is_held_up_ = false;
+  Instant next_tick_;  // at most timeouts::drain_tick ahead
   // Has every rank that the task has tried to place. Entries are never removed.
   std::map<Rank, Attempts> attempts_;
   // The ranks whose moves have started and not ended, oldest first. Each is listed once, is in

@@ -735,6 +735,19 @@ TEST_F(Drain, MeasuresTheLinkOfAFullNodeBeforeThePrecopy) {
   EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
 }
 
+TEST_F(Drain, IsHeldUpFromAFailureUntilAnotherAttemptHasBeenPrepared) {
+  start_with_one_rank({.deadline = 100s});
+  EXPECT_FALSE(task->is_held_up());
+  end_move(0, Ending::refused, RetryPolicy::wait);
+  EXPECT_TRUE(task->is_held_up());
+  pass(5s);
+  ASSERT_TRUE(node.leaving.contains(0));
+  EXPECT_TRUE(task->is_held_up());
+  node.leaving[0].precopying = true;
+  advance();
+  EXPECT_FALSE(task->is_held_up());
+}
+
 TEST_F(Drain, RepeatsOnlyAProbeThatWouldMakeItFreezeEarly) {
   memory_bytes = 1000 * mebibyte;
   cluster_view.nodes[1].report.free_memory_bytes = 4 * memory_bytes;
