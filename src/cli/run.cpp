@@ -34,12 +34,15 @@
 #include "cli/reach.h"
 #include "cli/rejoin/seats.h"
 #include "cli/script/job_shape.h"
+#include "cli/script/launcher_guard.h"
+#include "cli/script/script_environment.h"
 #include "cli/seconds.h"
 #include "cli/status/parting.h"
 #include "cli/subcommands.h"
 #include "image/local/in_time.h"
 #include "net/interfaces.h"
 #include "scheduler/allocation.h"
+#include "scheduler/members.h"
 #include "scheduler/variables.h"
 
 namespace ferry::cli {
@@ -320,6 +323,7 @@ Result<Plan> plan_job(const RunArguments& options) {
   if (!plan.spec.agents.components.empty() && (options.hand_back || options.rejoin == "auto"))
     return fail("--hand-back and --rejoin auto cannot go with a heterogeneous job; drop them");
   plan.spec.rejoin_config = FERRY_TRY(plan_rejoin_config(options, plan.launcher));
+  plan.spec.rejoin_config.ends_with_script = !scheduler::allocation_of_ferry_sbatch().empty();
   if (plan.launcher == Launcher::slurm) scheduler::note_terms_of_allocation(plan.spec);
   FERRY_TRY(seat_on_members(plan));
   // A node that states no slots would have room for every drain, and nothing would be borrowed.
@@ -368,6 +372,8 @@ int follow(net::Loop& loop, const RunArguments& options, Launch& launch, Foregro
 // no rank has started.
 Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog log,
                               HeldSeats& seats, net::Task& then) {
+  std::optional<LauncherGuard> guard;
+  if (is_stand_in(options) && options.job.is_of_ferry_sbatch) guard.emplace(plan.spec.id);
   net::Loop loop;
   Launch launch(loop, std::move(plan));
   std::optional<Foreground> foreground;
@@ -380,7 +386,7 @@ Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog l
       launch.cancel({job_exit.reason});
     }
   });
-  if (const Result<> started = launch.start(); !started) {
+  if (const Result<> started = launch.start(give_ranks_one_step_id); !started) {
     if (failure_status == protocol::exit_stopped_by_ferry) return tl::unexpected(started.error());
     return give_up(failure_status, started.error());
   }
@@ -436,6 +442,7 @@ Result<int> try_launch(const RunArguments& options, Plan plan, const LogOptions&
       launch_and_follow(options, std::move(plan), std::move(*log), seats, then);
   if (then) then();
   if (exit_status == protocol::exit_stopped_by_ferry) seats.end_script_if_node_is_lost();
+  if (exit_status) seats.end_script_if_files_were_missed();
   if (options.hand_back && !is_stand_in(options)) warn_of_outdated_variables();
   log_info("launcher exits with status {}", exit_status.value_or(protocol::exit_stopped_by_ferry));
   return exit_status;
@@ -445,6 +452,7 @@ int run(RunArguments& options) {
   const Result<LogOptions> log_options = read_log_options(options.job.log_directory);
   if (!log_options) return give_up(exit_bad_usage, log_options.error());
   options.job.log_directory = log_options->directory;
+  options.job.is_of_ferry_sbatch = is_script_of_ferry_sbatch();
   const Shape shape = learn_shape();
   Result<Plan> plan = plan_job(options);
   if (shape == Shape::undecided) {

@@ -14,7 +14,8 @@ struct NodeState {
   bool is_draining = false;    // it is to get no further job
   bool is_failing = false;     // it is expected to fail soon
   bool awaits_reboot = false;  // the scheduler reboots it once no allocation has it
-  std::string text;            // only for people
+  bool is_silent = false;  // it has yet to answer, as after the controller's start, and is not down
+  std::string text;        // only for people
 };
 
 // A node that the scheduler does not know is left out of the answer.
@@ -22,6 +23,7 @@ template <class T>
 using ByNode = std::map<std::string, T>;
 Question<ByNode<NodeState>> states_of(std::span<const std::string> nodes);
 Question<ByNode<std::string>> addresses_of(std::span<const std::string> nodes);
+Question<ByNode<std::uint32_t>> cpus_of_each_core(std::span<const std::string> nodes);
 
 NodeState parse_state(std::string_view text);
 

@@ -65,6 +65,15 @@ def test_a_fault_of_the_fabric_costs_one_warning_and_no_message(ferry, fault):
     assert len(finish(trial)) == 1
 
 
+def test_a_new_endpoint_is_not_taken_for_the_dead_one_of_its_name(ferry):
+    (ferry.root / "fault").write_text("reuse")
+    trial = start(ferry, "strict", layout="-n 2 --local 3 --spares 1")
+    wait_for_ports(trial, "strict", "strict")
+    drain(trial, "local0")
+    trial.wait_for_progress()
+    assert finish(trial) == []
+
+
 def test_a_rank_takes_tcp_where_the_library_is_missing_and_the_fabric_again_where_it_is_not(ferry):
     library = ferry.root / "libfabric.so.1"
     library.symlink_to(LIBRARY)
@@ -101,7 +110,8 @@ def test_ranks_with_different_providers_agree_on_tcp_at_once(ferry):
     assert finish(trial) == []
 
 
-@pytest.mark.parametrize("provider, reason", [("psm3", "aborts the process"), ("strict", "not known to be safe")])
+@pytest.mark.parametrize("provider, reason", [("psm3", "aborts the process"), ("strict", "not known to be safe"),
+                                              ("udp;ofi_rxd", "not known to be safe")])
 def test_auto_takes_tcp_in_place_of_a_provider_that_is_not_known_to_be_safe(ferry, provider, reason):
     trial = start(ferry, provider, link="auto", layout="-n 2 --local 2")
     trial.job.wait_for(lambda: WARNING in trial.job.stderr, "the warning")
@@ -131,8 +141,10 @@ def test_the_library_leaves_no_file_mapped_and_takes_no_signal(ferry):
         return set(files.split()), signals
 
     without = look("tcp")
-    choose(ferry, "tcp;ofi_rxm")
-    assert look("fabric") == without
+    for provider in "tcp;ofi_rxm", "strict":
+        choose(ferry, provider)
+        assert look("fabric") == without
+        (ferry.directory / "fabric").unlink()
 
 
 def test_ferry_check_tries_the_named_provider(ferry):

@@ -69,6 +69,7 @@ void Job::Parts::end() {
   if (drain_on_sigterm || has_had_jobs_sigterm()) finish_soon();
   note_risk();
   moves.end();
+  arrivals_awaited_until = Clock::now() + timeouts::rank_sigkill;
   if (is_stopped_by_command() && ranks.is_in_grace()) ranks.grant_grace(default_grace_end);
   ranks.end_all(grace_for(spec, tree.ending()));
   if (drain_on_sigterm) moves.rescue_output();
@@ -77,6 +78,9 @@ void Job::Parts::end() {
 
 void Job::Parts::leave_if_finished() {
   if (!ending || leaving || ranks.any_alive()) return;
+  // A rank that this node has voted for may yet arrive, and must then get its SIGTERM.
+  if (moves.has_arrivals() && Clock::now() < arrivals_awaited_until)
+    return arrivals_timer.after(timeouts::rank_end_poll_interval, [this] { leave_if_finished(); });
   if (!has_tried_home && !moves.stores().empty()) return bring_files_home();
   home_service.note_ranks_gone(spec.id);
   if (!output.settled()) return;

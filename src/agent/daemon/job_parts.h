@@ -37,7 +37,7 @@ struct Job::Parts {
   Ranks::Handlers rank_handlers();
   protocol::NodeReport own_report() const;
   void route(Rank rank, const protocol::FromRank& message);
-  void tell_of_freezes(Rank rank);
+  void tell_of_freezes(Rank rank, protocol::FreezeQuestion question);
   void note_rdma(Rank rank, const protocol::RdmaState& rdma);
   void note_change(Rank rank);
   void invite(const protocol::tree::Absent& absent);
@@ -117,6 +117,8 @@ struct Job::Parts {
   net::Timer quit_deadline;
   net::Timer quit_question;
   net::Timer time_limit{context.loop};
+  net::Timer arrivals_timer{context.loop};
+  Instant arrivals_awaited_until;
   net::Timer kill_wait_timer{context.loop};
   net::Pending kill_wait_question;
   Instant default_grace_end;

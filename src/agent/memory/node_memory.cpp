@@ -86,6 +86,7 @@ void NodeMemory::lower_claim_soon() {
 }
 
 void NodeMemory::begin_order() {
+  look_at_passing_files();
   measure(std::mem_fn(&MemoryMeter::room_of_ranks), [this](const Result<std::uint64_t>& bytes) {
     room_ = {bytes ? random_number() : 0, bytes.value_or(0), capacity_bytes_of_node(is_polled()),
              pool_of_node(is_polled())};
@@ -128,7 +129,8 @@ std::shared_ptr<RankPeak> NodeMemory::peak_of(Rank rank, protocol::move::Peak ea
   if (!peak) {
     peak = std::make_shared<RankPeak>(process->keeper_pid(),
                                       is_polled() ? resident_pages : private_pages,
-                                      process->group_memory(), earlier, huge_pages_freed_at_start_);
+                                      process->group_memory(), image::gpu::share_use_of(*process),
+                                      earlier, huge_pages_freed_at_start_);
   }
   return peak;
 }
@@ -147,13 +149,28 @@ void NodeMemory::schedule_sample(Duration last_cpu_time) {
                      [this] { sample(); });
 }
 
+// Slurm's polls do not count such files.
+void NodeMemory::look_at_passing_files() {
+  if (is_polled()) return;
+  worker_.run([peaks = live_peaks(), files = passing_files_] {
+    std::set<Rank> ranks;
+    for (const auto& [rank, peak] : peaks) ranks.insert(rank);
+    const std::uint64_t bytes = files->note(ranks, shared_bytes_of_limited_group());
+    for (const auto& [rank, peak] : peaks) peak->set_passing_files(bytes);
+  });
+}
+
 void NodeMemory::sample() {
+  look_at_passing_files();
   using Round = Result<std::pair<Sample, Duration>>;
   worker_.run(
       [peaks = live_peaks()] {
         const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);
         Sample sample;
-        for (const auto& [rank, peak] : peaks) sample[rank] = peak->read();
+        for (const auto& [rank, peak] : peaks) {
+          sample[rank] = peak->read();
+          sample[rank].contents = peak->count_contents();
+        }
         return Round({std::move(sample), read_clock(CLOCK_THREAD_CPUTIME_ID) - began});
       },
       [this](Round round) {

@@ -5,18 +5,32 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <mutex>
 
 #include "base/codec.h"
+#include "base/detached.h"
 #include "base/hang_watch.h"
 #include "base/installation.h"
+#include "base/log.h"
 #include "base/packet.h"
 #include "base/refusal.h"
 #include "base/spawn.h"
-#include "base/thread_without_signals.h"
 #include "base/timeouts/gpu.h"
 
 namespace ferry::image::gpu {
+namespace {
+
+void carry_least_free(const Survey& earlier, Survey& now) {
+  for (Device& device : now.devices) {
+    device.least_free_bytes = device.free_bytes;
+    const auto known = std::ranges::find(earlier.devices, device.uuid, &Device::uuid);
+    if (known != earlier.devices.end() && !device.contexts.empty())
+      device.least_free_bytes = std::min(device.free_bytes, known->least_free_bytes);
+  }
+}
+
+}  // namespace
 
 Driver::Patience Driver::at_most(Duration time) {
   return [time, limit = Clock::now() + time]() -> Result<> {
@@ -53,9 +67,8 @@ void Driver::end_helper() {
   if (pid_ == 0) return;
   socket_.reset();
   kill(pid_, SIGKILL);
-  start_thread_without_signals([pid = std::exchange(pid_, 0)] {
-    waitpid(pid, nullptr, 0);
-  }).detach();
+  const auto reaped = run_detached([pid = std::exchange(pid_, 0)] { waitpid(pid, nullptr, 0); });
+  if (!reaped) log_warning("ferry-gpu stays as a zombie: {}", reaped.error().message);
 }
 
 Result<Survey> survey_node(Duration age_max) {
@@ -69,6 +82,7 @@ Result<Survey> survey_node(Duration age_max) {
   Result<Survey> found = Driver().ask({Call::survey}, patience);
   FERRY_TRY(check_not_abandoned());
   ended = Clock::now();
+  if (found) carry_least_free(last.value_or(Survey()), *found);
   return last = std::move(found);
 }
 

@@ -4,8 +4,10 @@
 
 #include "base/log.h"
 #include "image/home/early_copies.h"
+#include "image/home/early_links.h"
 #include "image/home/heirs.h"
 #include "image/home/history_file.h"
+#include "image/home/interim_names.h"
 #include "image/home/later_stores.h"
 #include "image/home/neighbours.h"
 #include "image/home/news.h"
@@ -167,7 +169,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored, local::Decoys 
   }
   local::Ledger ledger = FERRY_TRY(local::read_ledger(stored));
   // The first node may have files that the group has since changed or removed.
-  const bool has_early_copies = local::has_early_copies(ledger);
+  const bool has_early_copies = local::has_gone_ahead(ledger, local::Ahead::copies);
   if (has_early_copies) root.has_changes = root.outdates_files = true;
   ledger.merge(ledger.news_from(present));
   for (const std::string& path : local::drop_untouched_neighbours(ledger, found))
@@ -232,7 +234,9 @@ std::optional<Versions> heed_other_jobs(const std::string& news_prefix, const st
       narrow_to(
           heed_given_up(news_prefix, root, rest ? *rest : versions, circumstances.used_up_paths));
   }
-  if (!versions.is_file) narrow_to(heed_others_early_copies(root, mark, rest ? *rest : versions));
+  if (!versions.is_file)
+    narrow_to(
+        heed_others_early_copies(root, mark, rest ? *rest : versions, circumstances.used_up_paths));
   return rest;
 }
 
@@ -241,7 +245,8 @@ void describe_early_copies(const EarlyBase& early, const Versions& versions,
   circumstances.half_written = early.half_written;
   circumstances.early_paths = early.paths;
   for (const std::string& path : early.paths) {
-    if (!versions.before.contains(path)) circumstances.added_early_paths.insert(path);
+    if (!versions.before.contains(path) || early.freed.contains(path))
+      circumstances.added_early_paths.insert(path);
   }
   circumstances.used_up_paths.insert(early.used_up.begin(), early.used_up.end());
   // A working directory that has gone was more likely wiped.
@@ -322,8 +327,10 @@ Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& p
     const Fd lock = FERRY_TRY(local::lock_ledger(root.stored));
     Versions versions = root.versions;
     versions.ledger.merge(FERRY_TRY(local::read_ledger(root.stored)));  // a neighbour's news
-    plans[root.stored.record.root] = FERRY_TRY(update_with_history(
+    const Plan& plan = plans[root.stored.record.root] = FERRY_TRY(update_with_history(
         address, root.stored.record, versions, {fetch, false, at_point_, address.keeps_store}));
+    if (address.tenure.has_own_place && address.keeps_store)
+      note_interim_names(root.stored, versions, plan);
   }
   return plans;
 }
@@ -346,9 +353,6 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   History& history = histories_[address.job][{address.first_node, record.root}];
   const bool is_successor =
       address.tenure.site != Site::foreign && address.first_node != record.home_node;
-  if (is_successor && address.clashes_with_running_job &&
-      address.clashes_with_running_job(record.root, versions.after))
-    return fail("another job on {} uses their names in {}", address.first_node, record.root);
   FileStates& own_output = own_output_[address.job][record.root];
   const std::string output_path = history_path(address.output_prefix, "", record.root);
   if (address.tenure.site == Site::foreign && !address.output_prefix.empty())
@@ -356,7 +360,7 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   Circumstances circumstances{address.tenure.site,
                               address.tenure.ranks_left,
                               record.started,
-                              fmt::format("ferry-{:08x}", address.job >> 32),
+                              tag_of(address.job),
                               history,
                               is_successor ? FileStates() : own_output};
   circumstances.is_successor = is_successor;
@@ -386,8 +390,16 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
       shares_carried ? read_carried_root(address.news_prefix, record, address.tenure.serves_script)
                      : std::nullopt;
   if (carried) rest = without_delivered(*carried, record, versions, circumstances);
+  if (is_successor && address.clashes_with_running_job &&
+      address.clashes_with_running_job(record.root, (rest ? *rest : versions).after))
+    return fail("another job on {} uses their names in {}", address.first_node, record.root);
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
+  FERRY_TRY(catch_links_up(record.root, mark, early.linked, versions, plan));
+  if (!early.freed.empty() && !versions.is_whole)
+    std::ranges::move(show_removed_files(record.root, mark, address.job),
+                      std::back_inserter(plan.clashes));
   plan.history.named.merge(early.named);
+  plan.history.changed.merge(early.freed);
   const auto of_other_jobs = [&] { return address.find_others_news_prefixes(record.home_node); };
   if (shares_carried) note_carried_root(of_other_jobs, record, carried, versions.before);
   if (shares_news) leave_news(of_other_jobs, record.root, versions, plan.history);

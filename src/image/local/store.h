@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "image/local/disks.h"
+#include "image/local/guarded.h"
 #include "image/local/record.h"
 #include "image/local/scope.h"
 
@@ -23,6 +24,7 @@ class StoreWatch;
 struct HeldRoot {
   StoredRoot stored;
   std::vector<Fd> locks;
+  HeldDirectory place;
 };
 
 // What tells which of this host's files outside the store differ from those that the ranks knew.
@@ -56,7 +58,7 @@ class Store {
   bool can_do_without(const StoredRoot& root) const;
   bool is_still_empty(const StoredRoot& root) const;  // asks no disk
 
-  Result<> mount_for(int pid);  // as in Arrival, for a rank that comes back; see parted.h
+  Result<> mount_for(int pid);  // as Arrival::mounter(), for a rank that comes back; see parted.h
 
   // After the commit; returns at once. Until stop_watching(), a thread passes on stop files that
   // are made at the real paths, and looks out for damage, after which the job must stop.
@@ -71,6 +73,7 @@ class Store {
  private:
   std::vector<StoredRoot> roots_;
   std::vector<Fd> locks_;
+  std::vector<HeldDirectory> places_;
   std::vector<std::string> working_directories_;
   std::shared_ptr<const EmptyCopies> empty_;  // null if nobody has watched
   std::optional<LeftHost> left_host_;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/hostlist.h"
 #include "base/text.h"
 #include "scheduler/slurm/commands.h"
 #include "scheduler/slurm/resources.h"
@@ -36,6 +35,22 @@ void lower(std::optional<T>& limit, T value) {
   limit = std::min(limit.value_or(value), value);
 }
 
+// A limit and its use read "MaxJobs=4(1)", with N for none. Which record overrides which is not
+// worked out, so the lowest counts.
+std::optional<std::uint32_t> least_room(std::string_view accounts, std::string_view names) {
+  std::optional<std::uint32_t> room;
+  for (const std::string_view name : split(names, " ")) {
+    for (const std::string_view value : values_in(accounts, name)) {
+      const std::vector<std::string_view> counts = split(value, "()");
+      const auto most = counts.size() == 2 ? parse_number<std::uint32_t>(counts[0]) : std::nullopt;
+      if (!most) continue;
+      const std::uint32_t used = parse_number<std::uint32_t>(counts[1]).value_or(0);
+      lower(room, *most - std::min(used, *most));
+    }
+  }
+  return room;
+}
+
 }  // namespace
 
 JobFacts parse_job_facts(std::string_view description) {
@@ -59,9 +74,11 @@ Result<JobFacts> facts_of_job(const std::string& allocation) {
   return ask_patiently(slurm::details_of(allocation)).map(parse_job_facts);
 }
 
-std::string without_nodes(const std::string& terms, const std::set<std::string>& nodes) {
-  return fmt::format("{}\nExcNodeList={}", terms,
-                     compress_hostlist(std::vector(nodes.begin(), nodes.end())));
+Result<bool> is_requeue_due(const std::string& first, const std::string& member) {
+  if (member.empty()) return false;
+  const std::string failed =
+      FERRY_TRY(ask_patiently(slurm::squeue_about(member, {"--states=NODE_FAIL", "--format=%A"})));
+  return !slurm::rows_of_jobs(failed).empty() && FERRY_TRY(facts_of_job(first)).can_be_requeued;
 }
 
 SiteFacts parse_site_facts(std::string_view settings) {
@@ -73,6 +90,7 @@ SiteFacts parse_site_facts(std::string_view settings) {
           .has_prolog = has("Prolog"),
           .has_epilog = has("Epilog"),
           .has_private_directories = has("JobContainerType") || has("NamespaceType"),
+          .suspends_jobs = lists("PreemptMode", "GANG") || lists("PreemptMode", "SUSPEND"),
           .limits_jobs = lists("AccountingStorageEnforce", "limits"),
           .step_prolog = std::string(chosen(settings, "SrunProlog"))};
 }
@@ -81,19 +99,11 @@ Result<SiteFacts> facts_of_site() {
   return ask(slurm::command({"scontrol", "show", "config"})).map(parse_site_facts);
 }
 
-// A limit and its use read "MaxJobs=4(1)", with N for none. Times are in minutes. Which record
-// overrides which is not worked out, so the lowest counts.
+// Times are in minutes.
 Limits parse_limits(std::string_view accounts) {
-  Limits limits;
-  for (const char* name : {"GrpJobs", "MaxJobs", "MaxJobsPA", "MaxJobsPU"}) {
-    for (const std::string_view value : values_in(accounts, name)) {
-      const std::vector<std::string_view> counts = split(value, "()");
-      const auto most = counts.size() == 2 ? parse_number<std::uint32_t>(counts[0]) : std::nullopt;
-      if (!most) continue;
-      const std::uint32_t used = parse_number<std::uint32_t>(counts[1]).value_or(0);
-      lower(limits.more_jobs, *most - std::min(used, *most));
-    }
-  }
+  Limits limits{.more_jobs = least_room(accounts, "GrpJobs MaxJobs MaxJobsPA MaxJobsPU"),
+                .more_submissions = least_room(
+                    accounts, "GrpSubmitJobs MaxSubmitJobs MaxSubmitJobsPA MaxSubmitJobsPU")};
   for (const std::string_view value : values_in(accounts, "MaxWallPJ")) {
     if (const auto minutes = parse_number<std::uint32_t>(value); minutes > 0U)
       lower<Duration>(limits.longest_job, std::chrono::minutes(*minutes));
