@@ -93,7 +93,7 @@ Reliefs could not all go. A sender that waits in `MPI_Send` for a rank that wait
 
 The questions to awaited ranks stay. Without them a rank beside a slow peer would take an eighth of a large node, and each drain would carry that.
 
-Open MPI 5 matches by itself, and stores each fragment whole. Its eager limit is read anew for each send, so ferry lowers it to 16 KiB for an `MPI_Isend` to a rank of the same first node while 8 MiB are in flight.
+Open MPI 5 matches by itself, and stores each fragment whole. Its eager limit is read anew for each send, so ferry lowers it to 4 KiB, its own limit within a node, for an `MPI_Isend` to a rank of the same first node while 8 MiB are in flight.
 That depends only on completions, so a twin decides alike. Doing the same between nodes would hang programs that end over TCP. With threads it is left out, since the limit is one for all of them.
 
 | Case, on 400 MiB | Before | Now | `mpirun` |

@@ -7,7 +7,8 @@
 
 namespace ferry::rank {
 
-// Their own limits are lower.
+// Their limits lie between these. The first is Open MPI's own.
+constexpr std::size_t buffered_for_neighbours_bytes_min = 4 * kibibyte;
 constexpr std::size_t buffered_for_neighbours_bytes_max = 16 * kibibyte;
 
 // The first call reads the environment.

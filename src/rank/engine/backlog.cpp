@@ -7,7 +7,6 @@
 namespace ferry::rank {
 namespace {
 
-constexpr std::size_t always_buffered_bytes_max = 8 * kibibyte;
 constexpr auto window_bytes = std::int64_t{mebibyte};  // any credit is a whole window
 
 // Goes round from the entry after `last`.
@@ -79,12 +78,11 @@ void Backlog::note_awaited(Rank sender) {
     each->second.is_awaited = true;
 }
 
-void Backlog::note_offer(Rank sender, std::size_t bytes, bool mpi_may_buffer) {
+void Backlog::note_offer(Rank sender, Buffered buffered) {
   if (!crowded()) return;
   Stream& stream = streams_[{sender, Brake::fetching}];
   stream.has_offer = true;
-  stream.latest = mpi_may_buffer ? Buffered::perhaps : Buffered::not_at_all;
-  if (bytes <= always_buffered_bytes_max) stream.latest = Buffered::always;
+  stream.latest = buffered;
 }
 
 bool Backlog::interval_is_over(Instant now, bool holds_senders_back) {

@@ -35,6 +35,10 @@ class Backlog {
     sender,    // it offers such messages once it has heard that this rank is crowded
   };
 
+  // When the MPI library would take in such a message under its own launcher.
+  enum class Buffered : std::uint8_t { always, perhaps, not_at_all };
+  static constexpr std::size_t always_buffered_bytes_max = 8 * kibibyte;
+
   explicit Backlog(std::pmr::memory_resource& memory) : streams_(&memory) {}
 
   void add(Rank sender, std::size_t bytes, Brake brake = Brake::credit);
@@ -45,7 +49,7 @@ class Backlog {
   // A receive or a probe names the sender, and none of its messages here matches.
   void note_awaited(Rank sender);
   // The sender's oldest offer has not been fetched.
-  void note_offer(Rank sender, std::size_t bytes, bool mpi_may_buffer);
+  void note_offer(Rank sender, Buffered buffered);
   // The program waits only for ranks that compute; see wait_chain.h.
   void note_slow_peers() { has_slow_peers_ = true; }
 
@@ -66,8 +70,6 @@ class Backlog {
  private:
   using Key = std::pair<Rank, Brake>;
 
-  // When the MPI library would take in such a message under its own launcher.
-  enum class Buffered : std::uint8_t { always, perhaps, not_at_all };
   enum class Relief : std::uint8_t { none, window, known_need, quarter };
 
   struct Stream {

@@ -18,6 +18,14 @@ std::size_t memory_bytes(Body body, std::size_t message_bytes) {
   return sizeof(Unexpected) + (body == Body::follows ? message_bytes : 0);
 }
 
+Backlog::Buffered buffering_of(std::size_t bytes, bool has_limit_of_neighbours) {
+  using enum Backlog::Buffered;
+  if (!has_limit_of_neighbours)
+    return bytes <= Backlog::always_buffered_bytes_max ? always : perhaps;
+  if (bytes <= buffered_for_neighbours_bytes_min) return always;
+  return bytes <= buffered_for_neighbours_bytes_max ? perhaps : not_at_all;
+}
+
 Mailbox::ReceiveTarget bind(Receive& receive, const Label& label, std::size_t bytes) {
   receive.label = label;
   receive.message_bytes = bytes;
@@ -108,9 +116,8 @@ std::size_t Mailbox::take_completions(Lane lane, std::span<Completion> completio
 void Mailbox::note_waits(bool mpi_buffers_long_messages) {
   for (auto each = unfetched_.begin(); each != unfetched_.end();) {
     const auto [sender, bytes] = std::pair(each->first.first, each->second->message_bytes);
-    backlog_.note_offer(sender, bytes,
-                        mpi_buffers_long_messages || !is_neighbour(sender) ||
-                            bytes <= buffered_for_neighbours_bytes_max);
+    backlog_.note_offer(sender,
+                        buffering_of(bytes, !mpi_buffers_long_messages && is_neighbour(sender)));
     each = unfetched_.lower_bound({sender + 1, 0});
   }
   for (const Queues& queues : lanes_) {

@@ -28,7 +28,7 @@ int begin_send_ahead(const Communicator* communicator, int peer, auto begin) {
   }
   if (!known->second) return begin();
   const std::size_t usual_bytes =
-      std::exchange(watched_transport->eager_bytes_max, buffered_for_neighbours_bytes_max);
+      std::exchange(watched_transport->eager_bytes_max, buffered_for_neighbours_bytes_min);
   const int status = begin();
   watched_transport->eager_bytes_max = usual_bytes;
   return status;

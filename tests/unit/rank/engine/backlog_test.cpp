@@ -8,6 +8,7 @@ namespace ferry::rank {
 namespace {
 
 using Brake = Backlog::Brake;
+using Buffered = Backlog::Buffered;
 
 class BacklogTest : public testing::Test {
  protected:
@@ -23,11 +24,11 @@ class BacklogTest : public testing::Test {
   }
 
   // Has its offers fetched for as long as that is allowed.
-  void offer(Rank sender, bool mpi_may_buffer = true) {
+  void offer(Rank sender, Buffered buffered = Buffered::perhaps) {
     constexpr std::size_t message_bytes = 32 * kibibyte;
     for (; !backlog.is_ahead(sender, Brake::fetching); bytes += message_bytes)
       backlog.add(sender, message_bytes, Brake::fetching);
-    backlog.note_offer(sender, message_bytes, mpi_may_buffer);
+    backlog.note_offer(sender, buffered);
   }
 
   void take_all(Rank sender) { backlog.remove(sender, std::exchange(bytes, 0)); }
@@ -132,10 +133,10 @@ TEST_F(BacklogTest, LongerMessagesLeaveMostOfTheNodeToTheProgramAtFirst) {
 TEST_F(BacklogTest, WhatNoMpiWouldBufferNeverTakesMoreThanItsShare) {
   free_bytes = 1000 * mebibyte;
   take_all(1);
-  pass(1h, [&] { offer(3, /*mpi_may_buffer=*/false); });
+  pass(1h, [&] { offer(3, Buffered::not_at_all); });
   EXPECT_LT(bytes, free_bytes / 7);
   EXPECT_TRUE(stood_still);
-  pass(200s, [&] { offer(3, /*mpi_may_buffer=*/true); });
+  pass(200s, [&] { offer(3, Buffered::perhaps); });
   EXPECT_GT(bytes, free_bytes - 10 * mebibyte);
 }
 
