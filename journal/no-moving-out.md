@@ -18,7 +18,7 @@ The wrong guess was that a move is the cautious way. A script may depend on a ma
 
 ## The cost
 
-It is high. Without `--script-partition`, a job is now protected only if nobody waits for nodes and the site has no prolog, epilog or job container. Few large sites are like that. Elsewhere a preemption ends the job, as under `sbatch`, and ferry says so at the first launch.
+It is high. Without `--script-partition`, a job is now protected only if it is not exclusive, nobody waits for nodes, and the site has no prolog, epilog or job container. Few large sites are like that. Elsewhere a preemption ends the job, as under `sbatch`, and ferry says so at the first launch.
 Release 0.4 moved out in a busy queue too, so its users lose that protection. `--script-partition` needs no shrink and no trade of machines, since the nodes come before the script begins. It is the way for those sites.
 
 The text is still searched for launchers that would bypass the stand-ins. That guards no result any more, but for a question to `squeue` about the job's size. It spares a job the cancellation that the hook on `srun` would give it.

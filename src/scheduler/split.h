@@ -14,6 +14,7 @@ struct JobFacts {
   bool is_heterogeneous = false;
   bool is_preempted = false;
   bool can_be_requeued = false;
+  bool is_exclusive = false;
   bool has_unequal_nodes = false;  // in their GPUs and other generic resources
   std::string error_file;          // the script's
   std::string terms;               // for terms_variable

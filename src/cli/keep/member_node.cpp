@@ -132,11 +132,14 @@ Result<int> keep_node(const std::string& first, std::uint32_t peers) {
   if (Result<Fd> listener = open_member_socket(bind);
       listener && listen(listener->get(), SOMAXCONN) == 0)
     host.emplace(loop, std::move(*listener));
-  const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int) { loop.stop(); });
+  bool is_signalled = false;
   net::Pending question;
   net::Timer poll(loop);
   const auto hear = [&](const Result<scheduler::Roster>& roster) {
     question.reset();
+    if (std::exchange(is_signalled, false) &&
+        (!roster || roster->find(scheduler::own_allocation()) == nullptr))
+      return loop.stop();
     if (!roster) return;
     if (roster->has_first) {
       // The processes of the first allocation are paused with it, so only a member can do this.
@@ -149,6 +152,14 @@ Result<int> keep_node(const std::string& first, std::uint32_t peers) {
   const auto ask = [&] {
     if (!question) question = scheduler::roster_of(first)(loop, hear);
   };
+  // A signal for the scripts of all the user's jobs comes here too, and only the queue tells that
+  // from the end of this allocation.
+  ignore_signals_meant_for_job();
+  const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int) {
+    is_signalled = true;
+    question.reset();
+    ask();
+  });
   // Whichever member asks acts for all, so they take turns.
   const auto number = parse_number<std::uint32_t>(scheduler::own_allocation()).value_or(0);
   const std::uint32_t turns = std::max(peers, 1U);

@@ -122,6 +122,8 @@ std::optional<std::string> find_reason_to_stay_whole(const SplitFacts& facts) {
     return "$SLURM_JOB_NODELIST does not list the nodes that it has";
   if (job.nodes.size() == 1) return std::nullopt;
   if (job.is_of_array) return scheduler::why_arrays_stay_whole;
+  if (job.is_exclusive)
+    return "it is exclusive, and Slurm miscounts a node that such a job gives up";
   if (job.is_preempted) return "its preemption has begun";
   if (job.has_unequal_nodes) return "its nodes have unequal GPUs or other resources";
   if (facts.has_other_steps) return "another step runs on its nodes";

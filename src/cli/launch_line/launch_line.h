@@ -24,6 +24,7 @@ struct SrunStandIn {
   std::vector<std::string> words;
   std::string refusal;  // the first that the line has met
   bool is_exact = false;
+  bool is_for_other_job = false;
   bool overlaps = false;
   bool has_no_mpi = false;
   bool has_input_for_rank_0 = false;  // and for no other

@@ -6,6 +6,7 @@
 #include "cli/launch_line/handlers.h"
 #include "cli/launch_line/step_files.h"
 #include "cli/launch_line/tables.h"
+#include "scheduler/allocation.h"
 
 namespace ferry::cli {
 namespace {
@@ -137,6 +138,12 @@ Result<> read_hint(const Given& given) {
 Result<> read_threads_per_core(const Given& given) {
   const bool is_one = FERRY_TRY(parse_count(given.value)) == 1;
   return read_hint({given.line, "", is_one ? "nomultithread" : "multithread"});
+}
+
+Result<> read_job_id(const Given& given) {
+  if (given.value == scheduler::own_allocation()) return {};
+  given.line.stand_in.is_for_other_job = true;
+  return fail("run ferry inside that job's script");
 }
 
 Result<> read_tasks_per_core(const Given& given) {
@@ -342,7 +349,7 @@ OptionTable srun_options() {
        refuse("write a wrapper script round the program")},
       {"--container,--container-image", "IMAGE", refuse("write --agent-prefix COMMAND")},
       {"--bcast", "[PATH]", refuse("run sbcast first")},
-      {"--jobid", "N", refuse("run ferry inside that job's script")},
+      {"--jobid", "N", read_job_id},
       {"--pty", "", refuse("write srun itself for a terminal")},
   };
 }

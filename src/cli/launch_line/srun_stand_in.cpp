@@ -256,7 +256,7 @@ void begin_stand_in(LaunchLine& line, Syntax::Words& words) {
 
 void check_line_of_stand_in(const LaunchLine& line, const Result<>& read) {
   const bool is_no_launch = asks_only_for_text(line) || line.named.contains("--pty") ||
-                            line.named.contains("--jobid") || !scheduler::in_allocation();
+                            line.stand_in.is_for_other_job || !scheduler::in_allocation();
   if (is_no_launch) become_slurms_srun(line);
   if (!line.stand_in.refusal.empty()) hand_to_slurm(line, line.stand_in.refusal);
   if (!read) hand_to_slurm(line, read.error().message);

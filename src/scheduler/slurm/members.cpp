@@ -52,14 +52,6 @@ Result<Duration> longest_time_in(std::span<const std::string> options) {
   return std::min(longest, FERRY_TRY(limits_for(options)).longest_job.value_or(longest));
 }
 
-// Up to 25.11, OverSubscribe=NO means that. Later it is the default, and Exclusive has the answer.
-Result<bool> has_whole_nodes(const std::string& allocation) {
-  const std::string job = FERRY_TRY(ask(slurm::details_of(allocation)));
-  return std::ranges::all_of(slurm::values_in(job, "Exclusive"), [](std::string_view kind) {
-    return kind == "NODE" || kind == "TOPO";
-  });
-}
-
 Result<Question<std::string>> submission_of_member(const std::string& first, const Roster& roster,
                                                    Request request, std::size_t peers) {
   request.warns = false;
@@ -247,7 +239,9 @@ Result<Duration> start_of_sole_stay(const std::string& first, const std::string&
   if (!seconds) return fail("Slurm does not say when job {} began", allocation);
   const Duration start = std::chrono::seconds(*seconds);
   FERRY_TRY(check_sole_use(first, machine, start));
-  if (fields[1] == "NO" && FERRY_TRY(has_whole_nodes(allocation))) return start;
+  if (fields[1] == "NO" &&
+      parse_job_facts(FERRY_TRY(ask(slurm::details_of(allocation)))).is_exclusive)
+    return start;
   const std::string node = FERRY_TRY(ask(slurm::command({"scontrol", "show", "node", machine})));
   if (allocation != first && std::ranges::count(slurm::values_in(node, "CPUTot"), fields[2]) > 0)
     return start;

@@ -51,18 +51,26 @@ std::optional<std::uint32_t> least_room(std::string_view accounts, std::string_v
   return room;
 }
 
+// Up to 25.11, OverSubscribe=NO means that. Later it is the default, and Exclusive has the answer.
+bool is_of_whole_nodes(std::string_view exclusive) {
+  return exclusive == "NODE" || exclusive == "TOPO";
+}
+
 }  // namespace
 
 JobFacts parse_job_facts(std::string_view description) {
   const auto is = [&](const char* name, std::string_view value) {
     return std::ranges::count(values_in(description, name), value) > 0;
   };
-  JobFacts facts{.is_of_array = !values_in(description, "ArrayJobId").empty(),
-                 .is_heterogeneous = !values_in(description, "HetJobId").empty(),
-                 .can_be_requeued = is("Requeue", "1"),
-                 .has_unequal_nodes = slurm::has_unequal_resources(description),
-                 .error_file = path_in(description, "StdErr="),
-                 .terms = slurm::with_largest_node(description)};
+  JobFacts facts{
+      .is_of_array = !values_in(description, "ArrayJobId").empty(),
+      .is_heterogeneous = !values_in(description, "HetJobId").empty(),
+      .can_be_requeued = is("Requeue", "1"),
+      .is_exclusive = is("OverSubscribe", "NO") &&
+                      std::ranges::all_of(values_in(description, "Exclusive"), is_of_whole_nodes),
+      .has_unequal_nodes = slurm::has_unequal_resources(description),
+      .error_file = path_in(description, "StdErr="),
+      .terms = slurm::with_largest_node(description)};
   for (const std::string_view time : values_in(description, "PreemptTime"))
     facts.is_preempted |= parse_number<std::int64_t>(time) > 0;
   if (const auto lists = values_in(description, "NodeList"); !lists.empty())

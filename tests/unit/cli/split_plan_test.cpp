@@ -28,8 +28,8 @@ TEST(SplitPlan, OnlyAJobThatGetsItsNodesBackUnchangedGivesThemUp) {
                           &Site::has_private_directories, &Site::suspends_jobs})
     EXPECT_FALSE(is_split_after([&](auto& facts) { facts.site.*fact = true; }));
   using Job = scheduler::JobFacts;
-  for (const auto fact :
-       {&Job::is_of_array, &Job::is_heterogeneous, &Job::is_preempted, &Job::has_unequal_nodes})
+  for (const auto fact : {&Job::is_of_array, &Job::is_heterogeneous, &Job::is_preempted,
+                          &Job::is_exclusive, &Job::has_unequal_nodes})
     EXPECT_FALSE(is_split_after([&](auto& facts) { facts.job.*fact = true; }));
   EXPECT_FALSE(is_split_after([](auto& facts) { facts.listed_nodes.erase("n2"); }));
 }

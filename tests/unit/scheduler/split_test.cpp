@@ -43,6 +43,13 @@ TEST(JobFacts, ARequestHasTheLargestNodesResourcesAndIsNotExclusive) {
               ElementsAre("--mem=1", "--tmp=2048"));
 }
 
+TEST(JobFacts, OverSubscribeMeansExclusiveOnlyInOlderReleases) {
+  EXPECT_TRUE(parse_job_facts("OverSubscribe=NO").is_exclusive);
+  EXPECT_FALSE(parse_job_facts("OverSubscribe=OK").is_exclusive);
+  EXPECT_TRUE(parse_job_facts("OverSubscribe=NO Exclusive=NODE").is_exclusive);
+  EXPECT_FALSE(parse_job_facts("OverSubscribe=NO Exclusive=NO").is_exclusive);
+}
+
 TEST(SiteFacts, AreReadAsOldAndNewReleasesWriteThem) {
   const SiteFacts plain = parse_site_facts(
       "Epilog = (null)\nEpilogMsgTime = 2000 usec\nJobContainerType = job_container/none\n"
