@@ -16,6 +16,8 @@
 
 **What is left.** Where swap is free, the call would write the mapping's other pages out. There it is made only if fifteen sixteenths are freed, and otherwise the freed pages still arrive. An equal spare can then put them in its swap.
 
+**What went wrong.** The first form stopped the rank in every inspection for a forecast. A replay makes one while the rank is stopped, so its agent aborted, and the job was lost. An independent tester (a model) found that within minutes (`memory/replay-with-freed-memory`).
+
 **Tests.** `dying/lazily-freed-memory-kills-job` and `dying/lazily-freed-memory-bars-equal-spare`.
 
 **Found by.** An independent tester (a model).

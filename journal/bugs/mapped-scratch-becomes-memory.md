@@ -8,6 +8,14 @@
 
 Programs, libraries and the system's files stay in memory, and so do small mappings, so that they need no healthy disk.
 
+An independent tester (a model) found three faults in the first form, which are mended.
+
+| Fault | Now | Case |
+|---|---|---|
+| Blocks from `posix_fallocate` were lost, so a full disk gave `SIGBUS` | The mapped parts are allocated | `memory/reserved-mapping-loses-blocks` |
+| A locked mapping was booked as no memory | It stays in memory, and is booked | `memory/locked-mapping-is-not-booked` |
+| A slice far into a large file needed room for all before it | Only the mapped parts count | `memory/mapped-slice-bars-drain` |
+
 **Tests.** `dying/mapped-scratch-file-becomes-memory`, and `memory/mapped-scratch-moves-on` for a private mapping, a file larger than the memory and a second move.
 
 **Found by.** An independent tester (a model).

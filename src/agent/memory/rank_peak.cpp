@@ -31,7 +31,10 @@ RankPeak::Reading RankPeak::read(std::uint64_t children_marks_bytes) {
   Reading reading = measure(counters);
   const std::uint64_t marks_bytes = marks_without_logs(reading);
   const protocol::move::Peak ended = use_of_ended(latest_.front(), latest_.back(), counters);
-  const std::uint64_t known_bytes = marks_bytes + passing_files_bytes_;
+  // A mark already has the shared memory that was mapped.
+  const std::uint64_t known_bytes =
+      passing_files_bytes_ == 0 ? marks_bytes
+                                : std::max(marks_bytes, reading.bytes + passing_files_bytes_);
   here_ = {std::max(here_.bytes, known_bytes + ended.bytes),
            std::max(here_.possible_bytes, known_bytes + ended.possible_bytes)};
   const std::uint64_t most_bytes =

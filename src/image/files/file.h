@@ -58,6 +58,11 @@ struct NamelessNeeds {
   std::int32_t flags = 0;      // of its descriptor from O_TMPFILE, or else of one with O_NOFOLLOW
 };
 
+struct FilePart {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
+
 struct File {
   std::string path;
   FileKind kind = FileKind::named;
@@ -72,7 +77,7 @@ struct File {
   bool written = false;   // the process can write it
   bool executed = false;  // a program or a library
   bool mapped_shared = false;
-  bool is_mapped_from_disk = false;  // of one that travels as pages
+  std::vector<FilePart> parts_on_disk;  // those that are mapped, if it travels as pages from a disk
   std::optional<std::uint64_t> digest;
   std::optional<std::string> link_target;  // set if the file is a symbolic link
   NamelessNeeds nameless;
@@ -109,7 +114,7 @@ inline bool travels_as_pages(const File& file) {
 }
 
 inline bool is_nameless_in_directory(const File& file) {
-  return file.kind == FileKind::unlinked || file.is_mapped_from_disk;
+  return file.kind == FileKind::unlinked || !file.parts_on_disk.empty();
 }
 
 // Whether other machines may see the file system that `path` is on.

@@ -88,7 +88,7 @@ Result<FileRequest> FileRestorer::place_all() {
     Place& placed = places_.emplace_back(FERRY_TRY(place(list_.files[index])));
     switch (placed.decision) {
       case FileDecision::same_file:
-        if (placed.file.is_mapped_from_disk) needs.add(placed.directory, placed.file.usage);
+        if (!placed.file.parts_on_disk.empty()) needs.add(placed.directory, placed.file.usage);
         break;
       case FileDecision::unverified_copy:
         request.unverified.push_back(
@@ -108,7 +108,19 @@ Result<FileRequest> FileRestorer::place_all() {
   }
   tree_->close_all_but_above("");
   FERRY_TRY(check_room(needs));
+  for (const Place& place : places_) FERRY_TRY(reserve_mapped_parts(place));
   return request;
+}
+
+// The program may have reserved their blocks, and a store into a hole on a full disk is a SIGBUS.
+Result<> FileRestorer::reserve_mapped_parts(const Place& place) {
+  for (const auto& [offset, size] : place.file.parts_on_disk) {
+    if (fallocate(FERRY_TRY(place.held.get())->get(), FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(offset), static_cast<off_t>(size)) != 0 &&
+        errno != EOPNOTSUPP)
+      return fail_errno("cannot reserve room for {}", place.file.path);
+  }
+  return {};
 }
 
 // The files may have grown since their room was booked. Killing the new process does not free the

@@ -64,6 +64,7 @@ class FileRestorer {
   Result<Place> place_nameless(const File& file);
   Result<> receive_scratch_directory(Stream& stream);
   Result<FileRequest> place_all();
+  static Result<> reserve_mapped_parts(const Place& place);
   Result<> check_room(const SpaceNeeds& needs) const;
 
   const Kept& restore_target_;

@@ -203,11 +203,13 @@ FileIndex FileTable::add_stand_in(const Mapped& mapped, std::uint64_t size) {
   return known->second;
 }
 
-void FileTable::keep_on_disk(FileIndex index, const Mapped& mapped) {
+void FileTable::keep_on_disk(FileIndex index, const Mapped& mapped, std::uint64_t offset,
+                             std::uint64_t size) {
   File& file = files_[index];
   if (!travels_as_pages(file)) return;
   file.path = mapped.path;
-  file.is_mapped_from_disk = true;
+  file.parts_on_disk.push_back({offset, size});
+  file.usage = {std::min(file.stamp.size, file.usage.bytes + size), 1};
   file.nameless.may_get_a_name = false;
 }
 
@@ -267,7 +269,6 @@ Result<std::vector<File>> FileTable::describe() const {
   std::vector<File> files = files_;
   for (FileIndex index = 0; index < files.size(); ++index) {
     File& file = files[index];
-    if (file.is_mapped_from_disk) file.usage = {file.stamp.size, 1};
     struct stat status{};
     const bool may_travel = file.kind == FileKind::unlinked || file.kind == FileKind::memfd;
     if (may_travel && !file.networked && stat(sources_[index].c_str(), &status) == 0)

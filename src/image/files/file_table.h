@@ -57,7 +57,8 @@ class FileTable {
   // All private mappings of one file get the same one.
   FileIndex add_stand_in(const Mapped& mapped, std::uint64_t size);
   // Such a file is made anew on a disk, and not in memory.
-  void keep_on_disk(FileIndex index, const Mapped& mapped);
+  void keep_on_disk(FileIndex index, const Mapped& mapped, std::uint64_t offset,
+                    std::uint64_t size);
 
   FileIndex add_claimed(File file);
 

@@ -120,8 +120,8 @@ class MappingInspector {
     mapping.used_bytes = mapping.may_have_holes ? entry.resident_bytes : entry.range.size;
     mapping = FERRY_TRY(entry.shared() ? describe_shared(std::move(mapping), entry, mapped)
                                        : describe_private(std::move(mapping), entry, mapped));
-    if (mapping.file && is_data_on_disk(entry)) {
-      files_.keep_on_disk(*mapping.file, mapped);
+    if (mapping.file && mapping.bytes_sent_whole > 0 && is_data_on_disk(entry)) {
+      files_.keep_on_disk(*mapping.file, mapped, entry.offset, mapping.bytes_sent_whole);
       mapping.used_bytes = 0;
     }
     return mapping;
@@ -188,12 +188,13 @@ class MappingInspector {
     return with_hugetlb_pages(std::move(mapping), entry);
   }
 
-  // The kernel can drop such a file's pages. A small one is better off in memory, which needs no
-  // disk.
+  // The kernel can drop such a file's pages unless they are locked. A small one is better off in
+  // memory, which needs no disk.
   bool is_data_on_disk(const SmapsEntry& entry) const {
     constexpr std::uint64_t bytes_min = 4 * mebibyte;
-    return entry.range.size >= bytes_min && !entry.has("ht") && !is_program(entry) &&
-           !is_system_path(entry.name, false) && !is_tmpfs(pid_, entry.device);
+    return entry.range.size >= bytes_min && !entry.has("ht") && !entry.has("lo") &&
+           !is_program(entry) && !is_system_path(entry.name, false) &&
+           !is_tmpfs(pid_, entry.device);
   }
 
   // A program or library does not discard its own variables.

@@ -53,7 +53,8 @@ Result<> MemorySource::inspect(Inspection& found) {
   if (std::exchange(is_newly_stopped_, false)) FERRY_TRY(begin_freeze(found));
   FERRY_TRY(found.for_each([&](InspectedProcess& each) { return add_mappings(found, each); }));
   send_shared_memory_once(found.processes);
-  if (found.purpose != Purpose::forecast) return {};
+  // A replay inspects the stopped rank for its snapshot.
+  if (found.purpose != Purpose::forecast || replay_ || rank().freezer.is_stopped()) return {};
   for (InspectedProcess& each : found.processes) reclaim_in_running(each);
   return {};
 }
