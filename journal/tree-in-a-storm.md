@@ -31,3 +31,15 @@ Only reasoned about:
 
 The knowledge of who stays travels with plain heartbeats, so a drain still causes no broadcast. Drains that end within a second or two of their start get no help.
 In four runs of ten, some node took over a second to retire. Its confirmation was probably lost with a relay that went off, and is asked for again after a heartbeat.
+
+## Short of CPU
+
+300 agents with 240 ranks were bound to three cores, beside 240 busy processes, and 30 nodes were drained. There was one run with these changes and [the cheaper key exchange](key-exchange.md). The figures before are an independent tester's (a model), from another day.
+
+| | Before | After |
+|---|---|---|
+| Dials a second, at most | 750 | 298, and about 30 under the load |
+| From the load's end until all are in touch, s | 40 to 50 | 10 to 20 |
+
+Under the load all agents together got a hundredth of a core. `ferry status` had no answer, and the drain exited 1; the job went on afterwards.
+So handshakes no longer keep the tree down, and we did not give them more patience. No timeout helps an agent that does not run.
