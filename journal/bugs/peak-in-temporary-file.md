@@ -11,7 +11,7 @@
 | The machine's `Shmem` | Other users' files would refuse moves |
 | **`shmem` of the control group that limits the node** | Chosen. It is one more file to read in a round |
 
-**Fix.** What that figure has fallen from its highest is added to the ranks' present sizes, in equal shares, and counts if that is above their marks. At first it was added to the marks, which counted freed shared memory twice (`memory/freed-shared-memory-counts-twice`).
+**Fix.** What that figure has fallen from its highest is added to the ranks' present sizes, in equal shares, and counts if that is above their marks. At first it was added to the marks, which counted freed shared memory twice (`memory/freed-shared-memory-counts-twice`). It also counted what an arrival that was called off had freed, so the count now begins anew after each arrival (`memory/cancelled-arrival-raises-peak`).
 
 **What is left.** A node without a limited group, and a file that comes and goes between two rounds, are not counted. Nor is the sum of a file and a peak of the heap that came together.
 

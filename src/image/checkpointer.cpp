@@ -48,6 +48,7 @@ struct Checkpointer::State : LeavingRank {
     for (std::size_t i = 0; i < parts.size(); ++i) {
       Needs needs = FERRY_TRY(parts[i]->needs(found));
       manifest.memory_bytes += needs.memory_bytes;
+      manifest.bytes_for_disk += needs.bytes_for_disk;
       requirements.sections.push_back(
           {std::string(state_parts()[i].name), std::move(needs.section)});
     }

@@ -18,8 +18,9 @@ class LeavingRank;
 class ArrivingRank;
 
 struct Needs {
-  Bytes section;                   // for DestinationPart::fit()
-  std::uint64_t memory_bytes = 0;  // that the destination must book
+  Bytes section;                     // for DestinationPart::fit()
+  std::uint64_t memory_bytes = 0;    // that the destination must book
+  std::uint64_t bytes_for_disk = 0;  // of those: they are copied as pages, and then need no memory
 };
 
 class SourcePart {

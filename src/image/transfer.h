@@ -24,7 +24,8 @@ namespace ferry::image {
 struct Manifest {
   std::uint64_t memory_bytes = 0;
   Bytes requirements;  // CPU, kernel, programs, libraries and files, for Restorer::prepare
-  Instant made_at = Clock::now();  // by this host's clock, and never earlier than it was
+  Instant made_at = Clock::now();    // by this host's clock, and never earlier than it was
+  std::uint64_t bytes_for_disk = 0;  // of memory_bytes: copied as pages, and then in no memory
 };
 
 // One or more streams between the same two hosts, in the same order at both ends.

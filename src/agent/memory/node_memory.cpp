@@ -69,6 +69,7 @@ MemoryMeter NodeMemory::beside_other_steps(MemoryMeter meter, std::optional<std:
 
 void NodeMemory::claim_for_arrivals(std::uint64_t present_bytes, std::uint64_t growth_bytes) {
   arriving_present_bytes_ = present_bytes;
+  has_had_arrivals_ |= present_bytes > 0;
   const std::uint64_t bytes = present_bytes + growth_bytes;
   if (std::exchange(arriving_bytes_, bytes) < bytes) publish_claim();
   lower_claim_soon();
@@ -152,10 +153,11 @@ void NodeMemory::schedule_sample(Duration last_cpu_time) {
 // Slurm's polls do not count such files.
 void NodeMemory::look_at_passing_files() {
   if (is_polled()) return;
-  worker_.run([peaks = live_peaks(), files = passing_files_] {
+  worker_.run([peaks = live_peaks(), files = passing_files_,
+               has_arrivals = std::exchange(has_had_arrivals_, arriving_bytes_ > 0)] {
     std::set<Rank> ranks;
     for (const auto& [rank, peak] : peaks) ranks.insert(rank);
-    const std::uint64_t bytes = files->note(ranks, shared_bytes_of_limited_group());
+    const std::uint64_t bytes = files->note(ranks, shared_bytes_of_limited_group(), has_arrivals);
     for (const auto& [rank, peak] : peaks) peak->set_passing_files(bytes);
   });
 }

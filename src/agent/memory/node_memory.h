@@ -84,6 +84,7 @@ class NodeMemory {
   std::shared_ptr<MemoryClaim> claim_;
   std::uint64_t arriving_bytes_ = 0;  // at their peaks
   std::uint64_t arriving_present_bytes_ = 0;
+  bool has_had_arrivals_ = false;  // since the last look at passing files
   net::Timer next_claim_;
   net::Timer next_sample_;
   net::Worker worker_;

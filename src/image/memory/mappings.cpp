@@ -120,10 +120,8 @@ class MappingInspector {
     mapping.used_bytes = mapping.may_have_holes ? entry.resident_bytes : entry.range.size;
     mapping = FERRY_TRY(entry.shared() ? describe_shared(std::move(mapping), entry, mapped)
                                        : describe_private(std::move(mapping), entry, mapped));
-    if (mapping.file && mapping.bytes_sent_whole > 0 && is_data_on_disk(entry)) {
+    if (mapping.file && mapping.bytes_sent_whole > 0 && is_data_on_disk(entry))
       files_.keep_on_disk(*mapping.file, mapped, entry.offset, mapping.bytes_sent_whole);
-      mapping.used_bytes = 0;
-    }
     return mapping;
   }
 

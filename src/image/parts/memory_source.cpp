@@ -127,13 +127,18 @@ Result<Needs> MemorySource::needs(const Inspection& found) {
   early_ = early_part_of(found.processes.front().resources.layout);
   MemoryNeeds memory{.topology = read_topology(rank().process.cpus)};
   std::uint64_t bytes = 0;
+  std::uint64_t bytes_for_disk = 0;
   for (const auto& [member, resources] : found.processes) {
     const Protections protections = protections_in(resources.layout);
     memory.protections.guards |= protections.guards;
     memory.protections.seals |= protections.seals;
     bytes += memory_to_book(member.host_pid, resources.layout);
+    for (const Mapping& mapping : resources.layout.mappings) {
+      if (mapping.file && !found.files.files.at(*mapping.file).parts_on_disk.empty())
+        bytes_for_disk += mapping.used_bytes;
+    }
   }
-  return Needs{encode(memory), bytes};
+  return Needs{encode(memory), bytes, bytes_for_disk};
 }
 
 Result<> MemorySource::try_dirty_tracking() {

@@ -142,7 +142,8 @@ class BorrowingModel {
 
   void serve() {
     const auto act_on = [this](const auto& actions) {
-      for (const auto& action : actions) std::visit([this](const auto& it) { act(it); }, action);
+      for (const auto& action : actions)
+        std::visit([this](const auto& it) { this->act(it); }, action);
       return !actions.empty();
     };
     while (act_on(changes_.take_actions()) || act_on(borrower_.take_actions()) ||

@@ -69,6 +69,8 @@ void LeavingRank::report_inspection(image::Manifest manifest, CopyMemory& memory
   if (!reserved) return wait_for_turn(reserved.error());
   protocol::transfer::Needs needs{rank, *reserved, std::move(manifest.requirements),
                                   manifest.made_at.time_since_epoch()};
+  needs.memory.bytes -= manifest.bytes_for_disk;
+  needs.memory.shared_bytes = std::min(needs.memory.shared_bytes, needs.memory.bytes);
   needs.memory.bytes += node_.output.memory_to_unpack(rank);
   work_.transfer.feed(
       [needs = std::move(needs)](Source& source, Instant now) { source.on_inspected(needs, now); });

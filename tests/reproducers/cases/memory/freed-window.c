@@ -1,4 +1,5 @@
-// freed-window MIB: the rank has that much shared memory for a while, and then writes a larger file.
+// freed-window MIB: the rank has that much shared memory for a while, and then writes a larger
+// file.
 #include <sys/mman.h>
 
 #include "../job.h"
