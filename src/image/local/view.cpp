@@ -279,7 +279,7 @@ Result<> mount_in_child(int pid, const std::vector<Bind>& binds, decltype(make_b
   std::array kept{user.get(), mounts.get(), report.write_end.get()};
   std::ranges::sort(kept);
   const WatchedThread watched(0);
-  const pid_t child = vfork();  // NOLINT(*.vfork,*.Vfork)
+  const pid_t child = vfork();  // NOLINT(bugprone-unsafe-functions,*.vfork,*.Vfork)
   if (child < 0) return fail_errno("cannot start a process to mount {}", binds.front().to);
   if (child == 0) {
     watched.watch_caller_instead();

@@ -9,6 +9,7 @@
 #include "image/file_ids/guest_state.h"
 #include "image/gate/sharing.h"
 #include "image/rank_gate.h"
+#include "image/trace/remote_memory.h"
 #include "unit/image/moving.h"
 
 namespace ferry::image {
