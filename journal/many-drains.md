@@ -75,7 +75,7 @@ In the last a rank of the reference run was killed, and `mpirun` hung. That run 
 
 **A false alarm in the first trials.** The launcher's descriptors rose from 24 to 80. They were the UDP sockets of its signs of life, of which it keeps at most 64. The test now counts those apart.
 
-**A needless warning, which remains.** When waves begin, the destination's log warns that a rank was "not taken", because the source drops the transfer that it had prepared for all ranks. Nothing has failed.
+**A needless warning, which remains.** The destination's log often warns that the last rank of a drain in waves was "not taken". When that rank gets its wave, the source drops the transfer that it had prepared for all ranks. The end of that transfer's streams then overtakes the message with the reason, which goes by another connection. Nothing has failed.
 
 ## A group that can move neither on nor back
 

@@ -44,4 +44,24 @@ The rule is one condition in `DrainTask::rule_out_waves`. It may go, for waves b
 
 A job with `--independent-ranks` should then go behind the gate too, with one store.
 
-The test is `FullNode.TakesWavesWithLocalFilesOnlyOnRequest`.
+## Why it still stays
+
+The random test has since run twice, on six cores that other work shared.
+
+| Build | Jobs that passed | Drains in waves | Calls held | Ways back | Turns forward |
+|---|---|---|---|---|---|
+| 87c54093 | 153 of 160 | 959 | 2,591 | 464 | 7 |
+| With the fixes for signals and for tmpfs | 180 of 180 | 1,138 | 3,073 | 545 | 9 |
+
+The seven failures were the test's own. Its ranks looked for a log that its script had renamed, which fails under `mpirun` too.
+
+So the second condition holds, but the two conditions were too few. The test lets ranks save only through a file that they have open, and these are still worse than with one commit:
+
+- A stop of a parted group holds the rename of a restart file. To [bring the group together first](the-parting.md#the-jobs-end) would put off SIGTERM for up to a copy of the node. That may be right for `ferry stop`, but under a scheduler's signal the wait comes out of the time for the restart file. It was considered again, and not built.
+- A spare that dies after the first wave ends the job.
+- A group that can move neither way ends the job with 125. A call that passes the gate can still make an obstacle, as a pipe in packet mode does.
+- A starved agent falls behind [a flood of signals](bugs/signal-flood-stalls-waves.md#what-is-left).
+
+The rule may go only when a default drain is no worse in these too.
+
+The test of the rule is `FullNode.TakesWavesWithLocalFilesOnlyOnRequest`.
