@@ -18,5 +18,5 @@ Once the drain ended, the case showed a second fault: 49 signals came after a la
 ## What is left
 
 The time to read a queue still grows with the square of its length, under any method. A signal behind the gate costs three stops, so a sender still builds a long queue if the agent is starved.
-With some 25 busy threads on its six cores, the case's drain had not ended after 45 s in 8 runs of 8, and single freezes took over 10 s. So the case stays listed as a race.
+With some 25 busy threads on its six cores, the case's drain had not ended after 45 s in 8 runs of 8, and single freezes took over 10 s. On four cores with less other work, it passed 4 runs of 6. So the case stays listed as a race.
 To take the signals off the queue through the stub would be linear. But an aborted move would have to put them back, behind those that have come meanwhile.
