@@ -20,7 +20,7 @@ A join thus makes a fixed number of calls. Two things still grow with the job: t
 
 ## What is left on one machine
 
-With 200 agents and 100 ranks on seven cores of a busy machine, the last node was still late. A joining agent searches its disks for stores, which takes 1 to 2 s of CPU time there, and all hundred do so on the same cores.
+With 200 agents and 100 ranks on seven cores of a busy machine, 1 to 78 nodes were still late in six runs, as the machine's other load varied. A joining agent searches its disks for stores, which takes 1 to 2 s of CPU time there, and all hundred do so on the same cores.
 That was most of the 130 to 220 CPU seconds of the agents; with spares they take 29. Machines of their own would each spend a second or two, beside the move.
 We ran that search at a lower priority. The one trial was slower, on a busier machine, so that is not in the code.
 

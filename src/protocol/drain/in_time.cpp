@@ -119,16 +119,14 @@ double DrainTask::share_to_send(const NodeState& node) const {
   return 1 - sent / (1 + static_cast<double>(cargo_of(node).bytes));
 }
 
-// On a busy node an inspection takes seconds. So an attempt that follows a failure is no way out
+// An inspection may take seconds on a busy node, and hang on a file server. So a move is no way out
 // until it has been prepared.
 bool DrainTask::finds_no_way(const NodeState& node) const {
   if (awaits_machine_ && !crowds_) return false;
-  return std::ranges::all_of(node.leaving, [this](const auto& each) {
-    const auto& [rank, move] = each;
-    const bool is_prepared =
-        move.precopying || move.awaits_method || move.sends_cargo_ahead || !move.preparing;
-    return attempts_.contains(rank) && !attempts_.at(rank).last_reason.empty() &&
-           (move.is_failing || !is_prepared);
+  return std::ranges::all_of(node.leaving, [](const auto& each) {
+    const NodeState::Move& move = each.second;
+    return move.is_failing ||
+           (move.preparing && !move.precopying && !move.awaits_method && !move.sends_cargo_ahead);
   });
 }
 

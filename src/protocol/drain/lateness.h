@@ -17,7 +17,7 @@ class Lateness {
   enum class Standing : std::uint8_t {
     empty,
     leaving,  // ranks move, or there is still time for a borrowed machine
-    held_up,  // its drain waits, or tries again
+    held_up,  // its drain waits, or has yet to prepare a move
     given_up  // it has no drain
   };
 

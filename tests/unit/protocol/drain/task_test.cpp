@@ -735,9 +735,9 @@ TEST_F(Drain, MeasuresTheLinkOfAFullNodeBeforeThePrecopy) {
   EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
 }
 
-TEST_F(Drain, IsHeldUpFromAFailureUntilAnotherAttemptHasBeenPrepared) {
+TEST_F(Drain, IsHeldUpUntilAnAttemptHasBeenPrepared) {
   start_with_one_rank({.deadline = 100s});
-  EXPECT_FALSE(task->is_held_up());
+  EXPECT_TRUE(task->is_held_up());
   end_move(0, Ending::refused, RetryPolicy::wait);
   EXPECT_TRUE(task->is_held_up());
   pass(5s);
