@@ -1,6 +1,6 @@
 # With --late-signal, a node gets its notice while its mount of a file server hangs. The rank has a file open there, and runs on.
 # The node is empty by its deadline, or each rank has had the signal by then.
-# Cause: Moves::find_standing() takes any transfer for progress, also one that hangs in its preparation.
+# Cause: Moves::find_standing() took any transfer for progress, also one that hangs in its preparation.
 # Control: nothing hangs.
 . "$HERE/cases/control/control.inc"
 build counter.c
