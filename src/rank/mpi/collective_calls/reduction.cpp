@@ -40,25 +40,28 @@ bool find_arithmetic(Reduction& reduction) {
 }
 
 // That depends on the library's build and settings, so a call among no other ranks asks it.
+bool tries_one_buffer_for_both(const Reduction& reduction) {
+  Handle alone = 0;
+  Handle handler = 0;
+  if (FERRY_MPI(_Comm_split, library.self, 0, 0, &alone) != 0) return false;
+  FERRY_MPI(_Comm_create_errhandler, +[] {}, &handler);
+  FERRY_MPI(_Comm_set_errhandler, alone, handler);
+  Bytes both(reduction.element_bytes);
+  const int error = FERRY_MPI(_Reduce, both.data(), both.data(), 1, reduction.type,
+                              reduction.operation, 0, alone);
+  FERRY_MPI(_Errhandler_free, &handler);
+  FERRY_MPI(_Comm_free, &alone);
+  return error == 0;
+}
+
+// In the other reductions every rank has both buffers, and so all go to the library together.
 bool library_takes_one_buffer_for_both(const Reduction& reduction) {
-  static const bool takes = [&] {
-    Handle alone = 0;
-    Handle handler = 0;
-    if (FERRY_MPI(_Comm_split, library.self, 0, 0, &alone) != 0) return false;
-    FERRY_MPI(_Comm_create_errhandler, +[] {}, &handler);
-    FERRY_MPI(_Comm_set_errhandler, alone, handler);
-    Bytes both(reduction.element_bytes);
-    const int error = FERRY_MPI(_Reduce, both.data(), both.data(), 1, reduction.type,
-                                reduction.operation, 0, alone);
-    FERRY_MPI(_Errhandler_free, &handler);
-    FERRY_MPI(_Comm_free, &alone);
-    return error == 0;
-  }();
+  if (reduction.function != Function::reduce) return false;
+  static const bool takes = tries_one_buffer_for_both(reduction);
   return takes;
 }
 
-// A rank's buffers are its own affair, so only a call that the library would refuse may go there
-// for their sake. Open MPI always lets the two be one in some calls.
+// Open MPI lets the two buffers be one in some calls.
 bool has_valid_buffers(const Reduction& reduction, const void* in, const void* out) {
   if (in == nullptr) return false;
   if (reduction.own_count == 0 && !reduction.scatters()) return in != in_place();
@@ -167,8 +170,7 @@ Status reduce(Communicator& communicator, Reduction reduction, const void* in, v
     return {};
   Call call = reduction.call_for(in == in_place() ? out : in, out);
   // No trial covers this, since it can crash MPICH. The other ranks may not be in place.
-  if (reduction.scatters() && (in == in_place() || (in == out && !library.is_open_mpi)))
-    call.notes |= collectives::note::for_library;
+  if (reduction.scatters() && in == in_place()) call.notes |= collectives::note::for_library;
   const std::size_t finished_bytes = run_stages(communicator, call, entry.stages);
   if (finished_bytes == reduction.bytes()) return 0;
   entry.last_call_for_library = entry.calls + calls_left_to_library;
