@@ -83,6 +83,9 @@ never fell. A paused agent's last answer served for every relief. And a sum behi
 An offer keeps the message's place in the matching, and only its end comes later. So only the program's own messages may become offers: the standing receives of MPICH, of windows and of Open MPI 5 need theirs in order.
 A header's bit says that a message could have been an offer. Such messages and their offers take no credit away from their sender, since the flag `crowded` stops them within two windows. That is what lets a collective's message through with no relief at all.
 
+At first a sender's offers were fetched strictly oldest first. An independent tester (a model) put one short blocking send behind long offers that had had their share, and it [never ended](bugs/short-sends-behind-isends-hang.md).
+So offers wait in three classes, and none waits for another.
+
 Reliefs could not all go. A sender that waits in `MPI_Send` for a rank that waits for its next message looks like one beside a slow peer, and someone must then buffer. What changed is what backs them.
 
 - The end of an interval only decides who is due. The agent's answer carries that out, with the room that it has just measured. So the remembered room, the remembered freeze and its time limit are gone.

@@ -1,6 +1,7 @@
 #include "rank/engine/backlog.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/timeouts/rank.h"
 
@@ -8,6 +9,11 @@ namespace ferry::rank {
 namespace {
 
 constexpr auto window_bytes = std::int64_t{mebibyte};  // any credit is a whole window
+
+auto streams_of(auto& streams, Rank sender) {
+  return std::ranges::subrange(streams.lower_bound({sender, Backlog::Brake::credit}),
+                               streams.lower_bound({sender, Backlog::Brake::sender}));
+}
 
 // Goes round from the entry after `last`.
 template <class Map, class Predicate>
@@ -41,7 +47,8 @@ void Backlog::add(Rank sender, std::size_t bytes, Brake brake) {
   if (!crowded() || brake == Brake::sender) return;
   Stream& stream = streams_[{sender, brake}];
   stream.lead_bytes += static_cast<std::int64_t>(bytes);
-  stream.latest = bytes <= always_buffered_bytes_max ? Buffered::always : Buffered::perhaps;
+  stream.is_short = brake == Brake::credit ? bytes <= always_buffered_bytes_max
+                                           : brake == Brake::fetch_of_buffered;
 }
 
 // What is left of a relief lapses with the crowding, since the room may be gone by the next time.
@@ -52,7 +59,7 @@ void Backlog::remove(Rank sender, std::size_t bytes) {
   if (known_bytes_ > 0 && bytes_ <= crowded_bytes / 2) interval_ends_at_ = Instant::min();
   if (!was_crowded) return;
   auto left = static_cast<std::int64_t>(bytes);
-  for (const Brake brake : {Brake::credit, Brake::fetching}) take_from_lead({sender, brake}, left);
+  for (auto& [key, stream] : streams_of(streams_, sender)) take_from_lead(key, stream, left);
   if (crowded()) return;
   streams_.clear();
   rare_relief_at_ = never;
@@ -60,10 +67,7 @@ void Backlog::remove(Rank sender, std::size_t bytes) {
   has_news_ = true;
 }
 
-void Backlog::take_from_lead(const Key& key, std::int64_t& bytes) {
-  const auto found = streams_.find(key);
-  if (found == streams_.end()) return;
-  Stream& stream = found->second;
+void Backlog::take_from_lead(const Key& key, Stream& stream, std::int64_t& bytes) {
   const bool had_lead = has_lead(key, stream);
   const std::int64_t taken = std::clamp<std::int64_t>(stream.lead_bytes, 0, bytes);
   stream.lead_bytes -= taken;
@@ -73,16 +77,12 @@ void Backlog::take_from_lead(const Key& key, std::int64_t& bytes) {
 }
 
 void Backlog::note_awaited(Rank sender) {
-  for (auto each = streams_.lower_bound({sender, Brake::credit});
-       each != streams_.end() && each->first.first == sender; ++each)
-    each->second.is_awaited = true;
+  for (auto& [key, stream] : streams_of(streams_, sender)) stream.is_awaited = true;
 }
 
-void Backlog::note_offer(Rank sender, Buffered buffered) {
-  if (!crowded()) return;
-  Stream& stream = streams_[{sender, Brake::fetching}];
-  stream.has_offer = true;
-  stream.latest = buffered;
+void Backlog::note_offer(const Key& key) {
+  if (const auto found = streams_.find(key); found != streams_.end())
+    found->second.has_offer = true;
 }
 
 bool Backlog::interval_is_over(Instant now, bool holds_senders_back) {
@@ -109,7 +109,7 @@ protocol::FreezeQuestion Backlog::end_interval(Instant now, bool awaits_a_peer) 
 Backlog::Relief Backlog::relief_for(const Stream& stream, bool has_received) const {
   constexpr int slow_intervals = timeouts::slow_relief_interval / timeouts::relief_interval;
   // Every MPI buffers such messages without limit, and programs count on that.
-  const bool is_short = stream.latest == Buffered::always;
+  const bool is_short = stream.is_short;
   const bool is_passed_over =
       !stream.is_being_taken_from && (stream.is_awaited || (is_short && has_received));
   const bool ends_slow_wait = (slow_intervals_ + 1) % slow_intervals == 0 ||
@@ -144,9 +144,9 @@ void Backlog::spare_the_programs_memory(Instant now, std::uint64_t room_bytes) {
   bool has_used_turn = false;
   for (auto& [key, stream] : streams_) {
     if (stream.due == Relief::known_need) stream.due = Relief::none;
-    if (stream.due == Relief::none || stream.latest == Buffered::always) continue;
+    if (stream.due == Relief::none || stream.is_short) continue;
     has_used_turn |= is_rare_turn || rare_relief_at_ == never;
-    if (!is_rare_turn || stream.latest == Buffered::not_at_all) stream.due = Relief::none;
+    if (!is_rare_turn || key.second == Brake::fetch_of_unbuffered) stream.due = Relief::none;
   }
   if (!has_used_turn) return;
   rare_relief_at_ = now + timeouts::slow_relief_interval;

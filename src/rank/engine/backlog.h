@@ -28,15 +28,16 @@ class Backlog {
  public:
   static constexpr std::size_t crowded_bytes = 32 * mebibyte;
 
-  // What ends the growth that a message is a part of.
+  // What ends the growth that a message is a part of. Offers are fetched in three classes, by
+  // whether the MPI library would take them in under its own launcher. None waits for another.
   enum class Brake : std::uint8_t {
     credit,
-    fetching,  // this rank has asked for the data of an offer
-    sender,    // it offers such messages once it has heard that this rank is crowded
+    fetch_of_buffered,
+    fetch_of_perhaps_buffered,
+    fetch_of_unbuffered,
+    sender,  // it offers such messages once it has heard that this rank is crowded
   };
-
-  // When the MPI library would take in such a message under its own launcher.
-  enum class Buffered : std::uint8_t { always, perhaps, not_at_all };
+  using Key = std::pair<Rank, Brake>;
   static constexpr std::size_t always_buffered_bytes_max = 8 * kibibyte;
 
   explicit Backlog(std::pmr::memory_resource& memory) : streams_(&memory) {}
@@ -48,8 +49,8 @@ class Backlog {
   // ---- Each of these holds for the current interval.
   // A receive or a probe names the sender, and none of its messages here matches.
   void note_awaited(Rank sender);
-  // The sender's oldest offer has not been fetched.
-  void note_offer(Rank sender, Buffered buffered);
+  // An offer of that class has not been fetched.
+  void note_offer(const Key& key);
   // The program waits only for ranks that compute; see wait_chain.h.
   void note_slow_peers() { has_slow_peers_ = true; }
 
@@ -68,15 +69,13 @@ class Backlog {
   void relieve(Instant now, const protocol::FreezeAnswer& answer);
 
  private:
-  using Key = std::pair<Rank, Brake>;
-
   enum class Relief : std::uint8_t { none, window, known_need, quarter };
 
   struct Stream {
     // What it has added to a crowded backlog, less what the program has taken since. Below 0 after
     // a relief.
     std::int64_t lead_bytes = 0;
-    Buffered latest = Buffered::always;
+    bool is_short = true;              // always buffered, by its latest message
     Relief due = Relief::none;         // when the agent answers
     bool was_taken_from = false;       // since its last turn
     bool is_being_taken_from = false;  // in this interval
@@ -87,7 +86,7 @@ class Backlog {
   static bool has_lead(const Key& key, const Stream& stream);
   static bool is_held(const Key& key, const Stream& stream);
   bool has_lead(const Key& key) const;
-  void take_from_lead(const Key& key, std::int64_t& bytes);
+  void take_from_lead(const Key& key, Stream& stream, std::int64_t& bytes);
   Relief relief_for(const Stream& stream, bool has_received) const;
   void give_one_its_turn();
   void spare_the_programs_memory(Instant now, std::uint64_t room_bytes);

@@ -186,7 +186,7 @@ Engine::ReceiveTarget Engine::arriving(const Envelope& envelope, std::size_t byt
 }
 
 void Engine::offered(const Envelope& envelope, std::size_t bytes, std::uint64_t offer) {
-  mailbox_.offered(Lane{envelope.lane}, label_of(envelope), bytes, offer);
+  mailbox_.offered(Lane{envelope.lane}, label_of(envelope), bytes, offer, buffers_long_messages_);
 }
 
 [[gnu::flatten]] void Engine::arrived_whole(const Envelope& envelope, ByteView message) {

@@ -18,12 +18,14 @@ std::size_t memory_bytes(Body body, std::size_t message_bytes) {
   return sizeof(Unexpected) + (body == Body::follows ? message_bytes : 0);
 }
 
-Backlog::Buffered buffering_of(std::size_t bytes, bool has_limit_of_neighbours) {
-  using enum Backlog::Buffered;
+Brake class_of_offer(std::size_t bytes, bool has_limit_of_neighbours) {
+  using enum Brake;
   if (!has_limit_of_neighbours)
-    return bytes <= Backlog::always_buffered_bytes_max ? always : perhaps;
-  if (bytes <= buffered_for_neighbours_bytes_min) return always;
-  return bytes <= buffered_for_neighbours_bytes_max ? perhaps : not_at_all;
+    return bytes <= Backlog::always_buffered_bytes_max ? fetch_of_buffered
+                                                       : fetch_of_perhaps_buffered;
+  if (bytes <= buffered_for_neighbours_bytes_min) return fetch_of_buffered;
+  return bytes <= buffered_for_neighbours_bytes_max ? fetch_of_perhaps_buffered
+                                                    : fetch_of_unbuffered;
 }
 
 Mailbox::ReceiveTarget bind(Receive& receive, const Label& label, std::size_t bytes) {
@@ -113,13 +115,10 @@ std::size_t Mailbox::take_completions(Lane lane, std::span<Completion> completio
   return count;
 }
 
-void Mailbox::note_waits(bool mpi_buffers_long_messages) {
-  for (auto each = unfetched_.begin(); each != unfetched_.end();) {
-    const auto [sender, bytes] = std::pair(each->first.first, each->second->message_bytes);
-    backlog_.note_offer(sender,
-                        buffering_of(bytes, !mpi_buffers_long_messages && is_neighbour(sender)));
-    each = unfetched_.lower_bound({sender + 1, 0});
-  }
+void Mailbox::note_waits() {
+  for (auto each = unfetched_.begin(); each != unfetched_.end();
+       each = unfetched_.upper_bound({each->first.first, UINT64_MAX}))
+    backlog_.note_offer(each->first.first);
   for (const Queues& queues : lanes_) {
     queues.receives.for_each([this](const Receive& receive) {
       if (receive.pattern.source != any_rank) backlog_.note_awaited(receive.pattern.source);
@@ -179,36 +178,43 @@ void Mailbox::landed(void* token) {
   complete(receive, Completion::Kind::received);
 }
 
-void Mailbox::offered(Lane lane, const Label& label, std::size_t bytes, std::uint64_t offer) {
+void Mailbox::offered(Lane lane, const Label& label, std::size_t bytes, std::uint64_t offer,
+                      bool mpi_buffers_long_messages) {
   Unexpected& message = new_unexpected(lane, label, bytes, Body::at_peer);
   message.offer = offer;
-  if (label.may_stay) unfetched_.emplace(std::pair(label.peer, offer), &message);
+  if (!label.may_stay) return match_or_queue(message);
+  message.brake = class_of_offer(bytes, !mpi_buffers_long_messages && is_neighbour(label.peer));
+  const Backlog::Key key{label.peer, message.brake};
+  unfetched_.emplace(std::pair(key, offer), &message);
   match_or_queue(message);
-  if (label.may_stay) fetch_offers(label.peer);
+  fetch_offers(key);
 }
 
 bool Mailbox::has_unfetched_offers(Rank sender) const {
-  const auto oldest = unfetched_.lower_bound({sender, 0});
-  return oldest != unfetched_.end() && oldest->first.first == sender;
+  const auto first = unfetched_.lower_bound({{sender, Brake::credit}, 0});
+  return first != unfetched_.end() && first->first.first.first == sender;
 }
 
 void Mailbox::fetch_offers() {
   for (auto each = unfetched_.begin(); each != unfetched_.end();) {
-    const Rank sender = each->first.first;
-    fetch_offers(sender);
-    each = unfetched_.lower_bound({sender + 1, 0});
+    const Backlog::Key key = each->first.first;
+    fetch_offers(key);
+    each = unfetched_.upper_bound({key, UINT64_MAX});
   }
 }
 
 // The message keeps its place in the order of matching.
-void Mailbox::fetch_offers(Rank sender) {
-  while (has_unfetched_offers(sender) && !backlog_.is_ahead(sender, Brake::fetching)) {
-    Unexpected& message = *unfetched_.extract(unfetched_.lower_bound({sender, 0})).mapped();
+void Mailbox::fetch_offers(const Backlog::Key& key) {
+  const auto [sender, brake] = key;
+  while (!backlog_.is_ahead(sender, brake)) {
+    const auto oldest = unfetched_.lower_bound({key, 0});
+    if (oldest == unfetched_.end() || oldest->first.first != key) return;
+    Unexpected& message = *unfetched_.extract(oldest).mapped();
     const std::size_t bytes = message.message_bytes;
     auto* const body = static_cast<std::byte*>(memory_.allocate(bytes));
     message.body = Body::being_fetched;
     message.own_buffer = body;
-    backlog_.add(sender, bytes, Brake::fetching);
+    backlog_.add(sender, bytes, brake);
     channels_.accept(sender, message.offer, {{body, bytes}, static_cast<Target*>(&message)});
   }
 }
@@ -255,7 +261,7 @@ void Mailbox::deliver(Unexpected& message, Receive& receive) {
     return filling_.push_back(receive.by_pattern);
   }
   if (message.body == Body::at_peer) {
-    unfetched_.erase({message.label.peer, message.offer});
+    unfetched_.erase({{message.label.peer, message.brake}, message.offer});
     filling_.push_back(receive.by_pattern);
     channels_.accept(message.label.peer, message.offer, receive_target);
   } else {

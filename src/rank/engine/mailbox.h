@@ -35,7 +35,7 @@ class Mailbox {
   bool has_unfetched_offers(Rank sender) const;
 
   // Tells the backlog which senders the open receives name, and whose offers wait.
-  void note_waits(bool mpi_buffers_long_messages);
+  void note_waits();
   // Those for which the program's receives wait. any_rank stands for what is no plain receive too.
   std::set<Rank> awaited_senders();
 
@@ -46,7 +46,8 @@ class Mailbox {
   // ---- From the channels, as in their Host.
   ReceiveTarget arriving(Lane lane, const Label& label, std::size_t bytes);
   void landed(void* token);
-  void offered(Lane lane, const Label& label, std::size_t bytes, std::uint64_t offer);
+  void offered(Lane lane, const Label& label, std::size_t bytes, std::uint64_t offer,
+               bool mpi_buffers_long_messages);
   void sent(Lane lane, void* context);
 
  private:
@@ -67,7 +68,7 @@ class Mailbox {
                              Unexpected::Body body);
   void match_or_queue(Unexpected& message);
   void deliver(Unexpected& message, Receive& receive);
-  void fetch_offers(Rank sender);
+  void fetch_offers(const Backlog::Key& key);
   void end_fetch(Unexpected& message);
   void forget(Unexpected& message);
   void complete(Receive& receive, Completion::Kind kind);
@@ -76,8 +77,8 @@ class Mailbox {
   Backlog& backlog_;
   std::pmr::memory_resource& memory_;
   std::array<Queues, protocol::channel::lane_count> lanes_;
-  // By sender and sequence number: the offers with Label::may_stay whose body is at_peer.
-  std::pmr::map<std::pair<Rank, std::uint64_t>, Unexpected*> unfetched_;
+  // By sender, class and sequence number: the offers with Label::may_stay whose body is at_peer.
+  std::pmr::map<std::pair<Backlog::Key, std::uint64_t>, Unexpected*> unfetched_;
   Chain<Receive> filling_;       // matched, and in the hands of the channels
   std::size_t passed_over_ = 0;  // so many of the first tagged completions are no target's
 };

@@ -7,6 +7,7 @@
 
 #include "rank/chain.h"
 #include "rank/endpoint.h"
+#include "rank/engine/backlog.h"
 
 namespace ferry::rank {
 
@@ -45,9 +46,10 @@ struct Unexpected : Target {
   // An offer that may be fetched goes from at_peer through being_fetched to fetched.
   enum class Body : std::uint8_t { follows, at_peer, being_fetched, fetched, at_own_sender };
   Body body = Body::follows;
-  std::uint64_t offer = 0;                // at_peer
-  const std::byte* own_buffer = nullptr;  // at_own_sender, being_fetched or fetched
-  void* own_context = nullptr;            // at_own_sender; or the receive that awaits the fetch
+  Backlog::Brake brake = Backlog::Brake::credit;  // of an offer that may be fetched
+  std::uint64_t offer = 0;                        // at_peer
+  const std::byte* own_buffer = nullptr;          // at_own_sender, being_fetched or fetched
+  void* own_context = nullptr;  // at_own_sender; or the receive that awaits the fetch
 
   struct IndexEntry;
   Chain<Unexpected> by_arrival{this};

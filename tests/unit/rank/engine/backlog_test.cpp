@@ -8,7 +8,6 @@ namespace ferry::rank {
 namespace {
 
 using Brake = Backlog::Brake;
-using Buffered = Backlog::Buffered;
 
 class BacklogTest : public testing::Test {
  protected:
@@ -24,11 +23,11 @@ class BacklogTest : public testing::Test {
   }
 
   // Has its offers fetched for as long as that is allowed.
-  void offer(Rank sender, Buffered buffered = Buffered::perhaps) {
+  void offer(Rank sender, Brake brake = Brake::fetch_of_perhaps_buffered) {
     constexpr std::size_t message_bytes = 32 * kibibyte;
-    for (; !backlog.is_ahead(sender, Brake::fetching); bytes += message_bytes)
-      backlog.add(sender, message_bytes, Brake::fetching);
-    backlog.note_offer(sender, buffered);
+    for (; !backlog.is_ahead(sender, brake); bytes += message_bytes)
+      backlog.add(sender, message_bytes, brake);
+    backlog.note_offer({sender, brake});
   }
 
   void take_all(Rank sender) { backlog.remove(sender, std::exchange(bytes, 0)); }
@@ -133,11 +132,20 @@ TEST_F(BacklogTest, LongerMessagesLeaveMostOfTheNodeToTheProgramAtFirst) {
 TEST_F(BacklogTest, WhatNoMpiWouldBufferNeverTakesMoreThanItsShare) {
   free_bytes = 1000 * mebibyte;
   take_all(1);
-  pass(1h, [&] { offer(3, Buffered::not_at_all); });
+  pass(1h, [&] { offer(3, Brake::fetch_of_unbuffered); });
   EXPECT_LT(bytes, free_bytes / 7);
   EXPECT_TRUE(stood_still);
-  pass(200s, [&] { offer(3, Buffered::perhaps); });
+  pass(200s, [&] { offer(3); });
   EXPECT_GT(bytes, free_bytes - 10 * mebibyte);
+}
+
+TEST_F(BacklogTest, ShortOffersAreFetchedBehindThoseThatHaveHadTheirShare) {
+  free_bytes = 1000 * mebibyte;
+  take_all(1);
+  pass(1min, [&] { offer(3, Brake::fetch_of_unbuffered); });
+  pass(5s, [&] { offer(3, Brake::fetch_of_unbuffered), offer(3, Brake::fetch_of_buffered); });
+  EXPECT_GT(bytes, free_bytes * 9 / 10);
+  EXPECT_TRUE(backlog.is_ahead(3, Brake::fetch_of_unbuffered));
 }
 
 TEST_F(BacklogTest, AProgramThatAwaitsSlowPeersGetsRareReliefs) {
