@@ -84,13 +84,15 @@ An offer keeps the message's place in the matching, and only its end comes later
 A header's bit says that a message could have been an offer. Such messages and their offers take no credit away from their sender, since the flag `crowded` stops them within two windows. That is what lets a collective's message through with no relief at all.
 
 At first a sender's offers were fetched strictly oldest first. An independent tester (a model) put one short blocking send behind long offers that had had their share, and it [never ended](bugs/short-sends-behind-isends-hang.md).
-So offers wait in three classes, and none waits for another.
+So offers wait in two classes, and neither waits for the other.
 
 Reliefs could not all go. A sender that waits in `MPI_Send` for a rank that waits for its next message looks like one beside a slow peer, and someone must then buffer. What changed is what backs them.
 
 - The end of an interval only decides who is due. The agent's answer carries that out, with the room that it has just measured. So the remembered room, the remembered freeze and its time limit are gone.
 - The bound that never fell is gone. A known need is one relief, which is given at the first answer.
-- Messages of over 8 KiB get quick reliefs only up to about an eighth of the free memory, and then one every 10 s. Between ranks of one first node, those of over 16 KiB get no more, which only programs notice that hang under `mpirun`.
+- Messages of over 8 KiB get quick reliefs only up to about an eighth of the free memory, and then one every 10 s.
+  At first those of over 16 KiB between ranks of one first node got no more at all, on the belief that such a program hangs under `mpirun` too. With `--mca btl tcp,self` [it does not](bugs/eager-exchange-over-tcp-hangs.md).
+  Two ranks whose sends wait for each other are exempt, since nothing else can end that. A longer circle is not, because one rank of it looks like a stage in a pipeline with a slow end.
   The eighth is a choice, not a proof: a program that later allocates over seven eighths of what was free can still be killed. A share of nothing would hang `mpi/flood-beside-listener`, which earlier releases ran.
 - Short messages are passed over quickly whether or not a receive names their sender, as the MPIs do.
 

@@ -7,9 +7,8 @@
 
 namespace ferry::rank {
 
-// Their limits lie between these. The first is Open MPI's own.
-constexpr std::size_t buffered_for_neighbours_bytes_min = 4 * kibibyte;
-constexpr std::size_t buffered_for_neighbours_bytes_max = 16 * kibibyte;
+// Open MPI's default.
+constexpr std::size_t buffered_for_neighbours_bytes_max = 4 * kibibyte;
 
 // The first call reads the environment.
 bool is_neighbour(Rank rank);

@@ -130,7 +130,7 @@ bool Channels::settle() {
   if (shared_.staying_offers == 0) return settled;
   // Their receivers will fetch them, or exit, which only a dial shows.
   for (Channel* channel : by_peer_) {
-    if (channel != nullptr && channel->outbox.has_staying_offers()) keep_in_touch(*channel);
+    if (channel != nullptr && channel->outbox.staying_offers() > 0) keep_in_touch(*channel);
   }
   return false;
 }

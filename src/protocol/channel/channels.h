@@ -60,6 +60,10 @@ class Channels {
 
   bool has_open_sends() const;  // that a peer has yet to allow
 
+  // Whether that peer has no room for a send which the program may well be waiting in. One that has
+  // left several with their offers has not waited for each.
+  bool is_blocked_by(Rank peer);
+
   // Whether some peer is being moved. That ends by itself.
   bool awaits_a_peer() const;
   bool is_dialing() const { return dials_ > 0; }

@@ -52,6 +52,13 @@ bool Channels::has_open_sends() const {
   });
 }
 
+bool Channels::is_blocked_by(Rank peer) {
+  const Channel& channel = channel_to(peer);
+  const Outbox& outbox = channel.outbox;
+  if (outbox.staying_offers() > 0) return outbox.staying_offers() == 1;
+  return channel.is_open() && !outbox.all_written() && !outbox.has_credit();
+}
+
 bool Channels::awaits_a_peer() const {
   return std::ranges::any_of(
       by_peer_, [](const Channel* channel) { return channel != nullptr && channel->peer_is_away; });

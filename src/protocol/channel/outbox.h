@@ -35,7 +35,7 @@ class Outbox {
 
   bool empty() const { return oldest_ == nullptr; }
   bool has_offers() const { return !offers_.empty(); }
-  bool has_staying_offers() const { return staying_offers_ > 0; }
+  std::size_t staying_offers() const { return staying_offers_; }
   bool all_written() const { return cursor_ == nullptr; }
   bool holds_orders() const { return written_ < orders_pushed_; }
   bool inside_frame() const { return cursor_offset_ > 0; }

@@ -47,8 +47,8 @@ void Backlog::add(Rank sender, std::size_t bytes, Brake brake) {
   if (!crowded() || brake == Brake::sender) return;
   Stream& stream = streams_[{sender, brake}];
   stream.lead_bytes += static_cast<std::int64_t>(bytes);
-  stream.is_short = brake == Brake::credit ? bytes <= always_buffered_bytes_max
-                                           : brake == Brake::fetch_of_buffered;
+  stream.is_short =
+      brake == Brake::credit ? bytes <= always_buffered_bytes_max : brake == Brake::fetch_of_short;
 }
 
 // What is left of a relief lapses with the crowding, since the room may be gone by the next time.
@@ -136,17 +136,17 @@ void Backlog::relieve(Instant now, const protocol::FreezeAnswer& answer) {
 }
 
 // The program may yet allocate what is free. So messages that its MPI might have left with their
-// senders get only a share of that at the quick rate. Those that it would surely have left there
-// get no more at all.
+// senders get only a share of that at the quick rate. But two ranks whose sends wait for each
+// other will get no further without more.
 void Backlog::spare_the_programs_memory(Instant now, std::uint64_t room_bytes) {
   if (bytes_ < room_bytes / 4) return;
   const bool is_rare_turn = now >= rare_relief_at_;
   bool has_used_turn = false;
   for (auto& [key, stream] : streams_) {
     if (stream.due == Relief::known_need) stream.due = Relief::none;
-    if (stream.due == Relief::none || stream.is_short) continue;
+    if (stream.due == Relief::none || stream.is_short || stream.is_head_to_head) continue;
     has_used_turn |= is_rare_turn || rare_relief_at_ == never;
-    if (!is_rare_turn || key.second == Brake::fetch_of_unbuffered) stream.due = Relief::none;
+    if (!is_rare_turn) stream.due = Relief::none;
   }
   if (!has_used_turn) return;
   rare_relief_at_ = now + timeouts::slow_relief_interval;

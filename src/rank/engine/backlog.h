@@ -28,13 +28,12 @@ class Backlog {
  public:
   static constexpr std::size_t crowded_bytes = 32 * mebibyte;
 
-  // What ends the growth that a message is a part of. Offers are fetched in three classes, by
-  // whether the MPI library would take them in under its own launcher. None waits for another.
+  // What ends the growth that a message is a part of. Offers are fetched in two classes, of which
+  // neither waits for the other. The MPI library would always take in the short ones.
   enum class Brake : std::uint8_t {
     credit,
-    fetch_of_buffered,
-    fetch_of_perhaps_buffered,
-    fetch_of_unbuffered,
+    fetch_of_short,
+    fetch_of_long,
     sender,  // it offers such messages once it has heard that this rank is crowded
   };
   using Key = std::pair<Rank, Brake>;
@@ -59,6 +58,11 @@ class Backlog {
     return crowded() && has_lead({sender, brake});
   }
 
+  // Before an interval ends. `is_blocked_by` says whether a send of this rank waits for room there.
+  void note_own_sends(auto is_blocked_by) {
+    for (auto& [key, stream] : streams_) stream.is_head_to_head = is_blocked_by(key.first);
+  }
+
   // Whether crowded() or some is_ahead() has ended since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
 
@@ -80,6 +84,7 @@ class Backlog {
     bool was_taken_from = false;       // since its last turn
     bool is_being_taken_from = false;  // in this interval
     bool is_awaited = false;           // likewise
+    bool is_head_to_head = false;      // as the last interval ended
     bool has_offer = false;            // likewise
   };
 

@@ -19,13 +19,9 @@ std::size_t memory_bytes(Body body, std::size_t message_bytes) {
 }
 
 Brake class_of_offer(std::size_t bytes, bool has_limit_of_neighbours) {
-  using enum Brake;
-  if (!has_limit_of_neighbours)
-    return bytes <= Backlog::always_buffered_bytes_max ? fetch_of_buffered
-                                                       : fetch_of_perhaps_buffered;
-  if (bytes <= buffered_for_neighbours_bytes_min) return fetch_of_buffered;
-  return bytes <= buffered_for_neighbours_bytes_max ? fetch_of_perhaps_buffered
-                                                    : fetch_of_unbuffered;
+  const std::size_t short_bytes_max = has_limit_of_neighbours ? buffered_for_neighbours_bytes_max
+                                                              : Backlog::always_buffered_bytes_max;
+  return bytes <= short_bytes_max ? Brake::fetch_of_short : Brake::fetch_of_long;
 }
 
 Mailbox::ReceiveTarget bind(Receive& receive, const Label& label, std::size_t bytes) {

@@ -194,6 +194,8 @@ void Engine::follow_waits(Instant now, bool program_is_away) {
 void Engine::relieve_senders(Instant now, bool for_orders) {
   if (!backlog_.interval_is_over(now, holds_senders_back())) return;
   mailbox_.note_waits();
+  backlog_.note_own_sends(
+      [this](Rank peer) { return peer != rank_ && channels_.is_blocked_by(peer); });
   if (!for_orders && wait_chain_.awaits_slow_ranks(now, long_wait)) backlog_.note_slow_peers();
   channels_.tell_agent(backlog_.end_interval(now, channels_.awaits_a_peer()));
   channels_.release_credit();

@@ -1,7 +1,9 @@
 #include "rank/mpi/open_mpi_5/sends_ahead.h"
 
+#include <cstdlib>
 #include <map>
 
+#include "protocol/submitted_job.h"
 #include "rank/neighbours.h"
 
 namespace ferry::rank::mpi::open_mpi_5 {
@@ -16,6 +18,24 @@ std::map<std::pair<const Communicator*, int>, bool>& goes_to_neighbour() {
   return known;
 }
 
+std::string_view users_setting(const std::string& name) {
+  return std::getenv((protocol::former_value_prefix + name).c_str()) ?: "";
+}
+
+// Whether mpirun would use its shared memory, with the default limit.
+bool has_default_limit() {
+  const std::string_view transports = users_setting("OMPI_MCA_btl");
+  const std::string_view matcher = users_setting("OMPI_MCA_pml");
+  const auto allows = [](std::string_view list, bool is_named) {
+    return list.empty() || is_named != list.starts_with('^');
+  };
+  return allows(transports, transports.find("sm") != transports.npos ||
+                                transports.find("vader") != transports.npos) &&
+         allows(matcher, matcher.find("ob1") != matcher.npos) &&
+         std::getenv("OMPI_MCA_btl_sm_eager_limit") == nullptr &&
+         std::getenv("OMPI_MCA_btl_vader_eager_limit") == nullptr;
+}
+
 // ob1 reads the limit anew for each send.
 int begin_send_ahead(const Communicator* communicator, int peer, auto begin) {
   const auto known = goes_to_neighbour().find({communicator, peer});
@@ -28,7 +48,7 @@ int begin_send_ahead(const Communicator* communicator, int peer, auto begin) {
   }
   if (!known->second) return begin();
   const std::size_t usual_bytes =
-      std::exchange(watched_transport->eager_bytes_max, buffered_for_neighbours_bytes_min);
+      std::exchange(watched_transport->eager_bytes_max, buffered_for_neighbours_bytes_max);
   const int status = begin();
   watched_transport->eager_bytes_max = usual_bytes;
   return status;
@@ -45,6 +65,7 @@ int begin_send(const void* buffer, std::size_t count, void* type, int peer, int 
 }  // namespace
 
 void watch_sends_ahead(Matcher& matcher, Transport& transport) {
+  if (!has_default_limit()) return;
   watched_transport = &transport;
   ob1s_begin_send = std::exchange(matcher.begin_send, begin_send);
 }

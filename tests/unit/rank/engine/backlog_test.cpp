@@ -23,7 +23,7 @@ class BacklogTest : public testing::Test {
   }
 
   // Has its offers fetched for as long as that is allowed.
-  void offer(Rank sender, Brake brake = Brake::fetch_of_perhaps_buffered) {
+  void offer(Rank sender, Brake brake = Brake::fetch_of_long) {
     constexpr std::size_t message_bytes = 32 * kibibyte;
     for (; !backlog.is_ahead(sender, brake); bytes += message_bytes)
       backlog.add(sender, message_bytes, brake);
@@ -129,23 +129,19 @@ TEST_F(BacklogTest, LongerMessagesLeaveMostOfTheNodeToTheProgramAtFirst) {
   EXPECT_TRUE(stood_still);
 }
 
-TEST_F(BacklogTest, WhatNoMpiWouldBufferNeverTakesMoreThanItsShare) {
+TEST_F(BacklogTest, RanksThatSendHeadToHeadDoNotWaitForRareReliefs) {
   free_bytes = 1000 * mebibyte;
-  take_all(1);
-  pass(1h, [&] { offer(3, Brake::fetch_of_unbuffered); });
-  EXPECT_LT(bytes, free_bytes / 7);
-  EXPECT_TRUE(stood_still);
-  pass(200s, [&] { offer(3); });
-  EXPECT_GT(bytes, free_bytes - 10 * mebibyte);
+  pass(8s, [&] { offer(3), backlog.note_own_sends([](Rank peer) { return peer == 3; }); });
+  EXPECT_GT(bytes, free_bytes * 9 / 10);
 }
 
 TEST_F(BacklogTest, ShortOffersAreFetchedBehindThoseThatHaveHadTheirShare) {
   free_bytes = 1000 * mebibyte;
   take_all(1);
-  pass(1min, [&] { offer(3, Brake::fetch_of_unbuffered); });
-  pass(5s, [&] { offer(3, Brake::fetch_of_unbuffered), offer(3, Brake::fetch_of_buffered); });
+  pass(3s, [&] { offer(3); });
+  pass(5s, [&] { offer(3), offer(3, Brake::fetch_of_short); });
   EXPECT_GT(bytes, free_bytes * 9 / 10);
-  EXPECT_TRUE(backlog.is_ahead(3, Brake::fetch_of_unbuffered));
+  EXPECT_TRUE(backlog.is_ahead(3, Brake::fetch_of_long));
 }
 
 TEST_F(BacklogTest, AProgramThatAwaitsSlowPeersGetsRareReliefs) {
