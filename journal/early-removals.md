@@ -37,7 +37,14 @@ Many cases have a rank remove a file, and the script touch it at once. On a full
 
 ## Random histories
 
-The seeds 100 to 135 of `files/histories` ran with `COUNT=60 ROUNDS=3`, half of them with directories, a third with further moves, and two thirds with a loss of power.
+The seeds 100 to 135 of `files/histories` ran with `COUNT=60 ROUNDS=3`, half of them with directories, a third with further moves, and two thirds with a loss of power. That gives 2,160 histories.
+
+| Jobs | Status | Trees |
+|---|---|---|
+| 33 | 0 | All equal a plain directory's |
+| 1, seed 112 | 125 | One link had missed a write to a file that was then replaced, and ferry named it |
+| 1, seed 115 | 125 | All equal. The script had moved a directory away, and the model had then renamed an older one to its name. No time shows that order |
+| 1, seed 128 | 0 | One link [missed a write that no round had seen](bugs/link-misses-later-write.md#what-is-left) |
 
 ## What is left
 
