@@ -43,6 +43,9 @@ constexpr Duration early_patience = 5s;
 constexpr Duration early_yield = 50ms;
 // How long a file waits that its first node has not taken. That node may be off for days.
 constexpr Duration early_retry = 5s;
+// How long the decoy of a new file stays when that file has been removed. A cleaner must get from
+// the one to the other in this time, and one that takes only the decoy ends the job.
+constexpr Duration decoy_linger = 10s;
 // How long a delivery to a successor waits for a turn that another user has taken, and between its
 // looks.
 constexpr Duration delivery_turn = 60s;

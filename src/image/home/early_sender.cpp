@@ -80,7 +80,7 @@ Result<bool> EarlySender::find_news(std::span<const int> ranks) {
   const auto all = walk_.found | std::views::values;
   const bool has_changes = std::ranges::any_of(all, is_recent) ||
                            std::ranges::any_of(sent_ | std::views::values, is_unsettled);
-  if (has_changes) FERRY_TRY(guard_against_cleaners());
+  if (has_changes || !gone_since_.empty()) FERRY_TRY(guard_against_cleaners());
   const bool has_true_times = local::has_true_times(top_.get());
   if (has_changes || !has_true_times) find_writers_if_due(ranks);
   if (!has_changes) names_seen_ = walk_.began;
@@ -117,9 +117,27 @@ Result<bool> EarlySender::find_news(std::span<const int> ranks) {
   return true;
 }
 
+// A cleaner that took such a decoy would end a job that it has not harmed. No cleaner renames a
+// file, but one that has removed it may still be on its way to the decoy.
+void EarlySender::drop_outlived_decoys() {
+  const std::map<std::string, Instant> earlier = std::exchange(gone_since_, {});
+  const auto is_outlived = [&](const std::string& path, const FileState& listed) {
+    if (walk_.found.contains(path)) return false;
+    const Instant since = earlier.contains(path) ? earlier.at(path) : Clock::now();
+    gone_since_[path] = since;
+    return Clock::now() >= since + timeouts::decoy_linger ||
+           std::ranges::any_of(walk_.found | std::views::values, [&](const local::Status& each) {
+             return each.id.inode == listed.inode && each.times.born == listed.born;
+           });
+  };
+  if (const Result<> dropped = local::drop_later_decoys(stored_, is_outlived); !dropped)
+    log_debug("files: decoys stay: {}", dropped.error().message);
+}
+
 // A file has a decoy before it has a copy, or that copy would go when a cleaner takes the file.
-Result<> EarlySender::guard_against_cleaners() const {
+Result<> EarlySender::guard_against_cleaners() {
   FERRY_TRY(local::check_intact(stored_));
+  drop_outlived_decoys();
   std::vector<local::StateChange> changed;
   for (const auto& [path, status] : walk_.found) {
     if (status.times.changed > stored_.record.activated)

@@ -42,7 +42,8 @@ class EarlySender {
   };
 
   Result<bool> find_news(std::span<const int> ranks);
-  Result<> guard_against_cleaners() const;
+  Result<> guard_against_cleaners();
+  void drop_outlived_decoys();
   void note_removals(local::FileStates removed);
   void find_writers_if_due(std::span<const int> ranks);
   std::optional<Pending> check(const std::string& path, const EarlyOffer& offer);
@@ -73,8 +74,9 @@ class EarlySender {
   std::set<std::string> doubtful_;  // of those
   std::map<std::string, Fd> held_;  // of those, since the ranks may give their names to later ones
   local::FileStates removed_;       // of what has left, in the last walk
-  std::optional<Duration> names_seen_;  // the store had all the rest at this time
-  std::vector<std::string> freed_;      // as the first node has last said
+  std::optional<Duration> names_seen_;         // the store had all the rest at this time
+  std::vector<std::string> freed_;             // as the first node has last said
+  std::map<std::string, Instant> gone_since_;  // of the files that still have decoys
   std::set<std::string> told_;
   std::vector<std::string> to_tell_;
 };

@@ -160,6 +160,17 @@ Result<> add_later_decoys(const StoredRoot& root, const std::vector<StateChange>
   return listed == before ? Result<>() : replace_decoys(root, before, listed);
 }
 
+Result<> drop_later_decoys(const StoredRoot& root, const IsOutlived& is_outlived) {
+  const Fd lock = FERRY_TRY(lock_ledger(root));
+  const FileStates before = read_decoys(root);
+  FileStates listed = before;
+  std::erase_if(listed, [&](const auto& each) {
+    return is_of_later_file(root, each.second) && is_outlived(each.first, each.second) &&
+           !is_gone(decoy_of(root, each.first));
+  });
+  return listed == before ? Result<>() : replace_decoys(root, before, listed);
+}
+
 Result<> renew_decoys(const StoredRoot& root) {
   const Fd lock = FERRY_TRY(lock_ledger(root));
   const FileStates before = read_decoys(root);

@@ -3,6 +3,8 @@
 // times. No rank sees a decoy, so if it is gone with its file, the group has not removed that file.
 #pragma once
 
+#include <functional>
+
 #include "image/local/record.h"
 
 namespace ferry::image::local {
@@ -14,6 +16,10 @@ Result<> add_decoys(const StoredRoot& root, const std::vector<StateChange>& arri
 
 // For the files that the group has made or changed since. The store must be active.
 Result<> add_later_decoys(const StoredRoot& root, const std::vector<StateChange>& changed);
+
+// Gives up those of them that are still there, and of whose listed file `is_outlived` says so.
+using IsOutlived = std::function<bool(const std::string& path, const FileState& listed)>;
+Result<> drop_later_decoys(const StoredRoot& root, const IsOutlived& is_outlived);
 
 // Gives each decoy its file's size and times. It gives one up if only one of the two is gone.
 Result<> renew_decoys(const StoredRoot& root);
