@@ -1,5 +1,6 @@
 #include "agent/home/inbox.h"
 
+#include "agent/contact.h"
 #include "agent/hold_point.h"
 #include "agent/home/delivery_turn.h"
 #include "agent/home/real_path_users.h"
@@ -85,6 +86,14 @@ Inbox::Address with_surroundings(Inbox::Address address, const std::string& self
                            }).value_or(std::set<JobId>());
     for (const StoreEntry& store : stores_for_others({}, here)) {
       if (store.first_node == node) away.insert(store.job);
+    }
+    // A job whose store is on another node has no record on a successor.
+    const auto contacts =
+        image::local::in_time([] { return Result<std::vector<Contact>>(read_contacts()); });
+    for (const Contact& contact : contacts.value_or(std::vector<Contact>())) {
+      const auto place = protocol::find_node_or_successor(contact.nodes, node);
+      if (node != here && place && contact.nodes[*place].name == here)
+        away.insert(contact.credentials.job);
     }
     for (const JobId job : away) {
       if (job != own) prefixes.push_back(record_path(job, writer, news_extension));
