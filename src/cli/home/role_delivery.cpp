@@ -69,18 +69,24 @@ Result<> record_delivery(const protocol::JobSpec& spec, const StoreTable& stores
                          const std::vector<HolderReport>& reports) {
   if (!spec.rejoin_config.borrows) return {};
   std::set<std::string> had_files;
+  std::set<std::string> had_filled_store;
   for (const StoreEntry& store : stores.all()) {
-    if (store.was_used && !store.held_nothing) had_files.insert(store.first_node);
+    if (!store.was_used || store.held_nothing) continue;
+    had_files.insert(store.first_node);
+    if (!store.is_whole_copy()) had_filled_store.insert(store.first_node);
   }
   std::set<std::string> roles;
   std::map<std::string, Delivery> deliveries;
   for (const NodeId node : spec.first_nodes) {
     const NodeSpec& place = spec.nodes[node];
     const std::string& first = protocol::borrow::first_machine_of(place);
-    if (!had_files.contains(first) || !roles.insert(place.role).second) continue;
+    if (!had_files.contains(first) || deliveries.contains(place.role)) continue;
     const Delivery& delivery = deliveries[place.role] = find_delivery(spec, place, reports);
-    if (!delivery.to || delivery.to->machine != first)
-      note_old_files(spec.agents.allocation, first);
+    const bool is_at_first = delivery.to && delivery.to->machine == first;
+    if (!is_at_first) note_old_files(spec.agents.allocation, first);
+    // Empty stores go without a call to that machine, which the carrier may have given up.
+    if (!is_at_first || !delivery.loss.empty() || had_filled_store.contains(first))
+      roles.insert(place.role);
   }
   if (roles.empty()) return {};
   return update_role_record(spec.agents.allocation, roles, [&](const auto& name, const auto& role) {
