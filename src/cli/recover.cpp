@@ -42,6 +42,9 @@ Result<Record> record_from_options(const RecoverArguments& options) {
   if (!options.job.empty()) return fail("--host and --hostfile find all jobs; drop --job");
   const Nodes nodes = FERRY_TRY(find_nodes_of_job(options.launch, {}));
   Record record{.agents = FERRY_TRY(describe_agents(options.launch, nodes.launcher, 0))};
+  // A job in a container has its stores in the directories that it binds, such as this one.
+  if (std::error_code unknown; !std::filesystem::current_path(unknown).empty())
+    record.directories.push_back(std::filesystem::current_path(unknown));
   for (const Host& host : nodes.hosts) {
     record.nodes.push_back({.name = host.name, .address = host.address, .user = host.user});
     if (host.address.port == 0) record.nodes.back().address.port = default_agent_port;
@@ -273,7 +276,7 @@ Action declare_recover(Syntax& syntax) {
   syntax.option("--agent-prefix", "COMMAND", launch.agent_prefix,
                 "With --host: start each agent under this command");
   syntax.option("--local-dir", "DIR", options->directories,
-                "With --host: search this directory too, such as the job's working directory");
+                "With --host: search this directory too, besides the present one");
   syntax.option("--ssh", "COMMAND", launch.ssh, "The ssh to use (default the job's)");
   syntax.option("--key", "FILE", launch.key_file,
                 "The key of agents that already run (default the job's)");

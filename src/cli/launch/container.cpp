@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -54,6 +56,17 @@ bool starts_container(const protocol::Program& program) {
   return is_in("apptainer singularity", fs::path(program.arguments.front()).filename().native());
 }
 
+std::string_view name_of_option(std::string_view word) {
+  return word.substr(0, word.starts_with("--") ? word.find('=') : 2);
+}
+
+// The variable's name without its prefix, if it is one of the runtime's.
+std::optional<std::string_view> setting_in(std::string_view entry) {
+  if (!entry.starts_with("APPTAINER_") && !entry.starts_with("SINGULARITY_")) return std::nullopt;
+  const std::string_view name = entry.substr(0, entry.find('='));
+  return name.substr(name.find('_') + 1);
+}
+
 // The number of words before the program, of which the image is the last.
 Result<std::size_t> count_runtimes_words(const Words& command) {
   bool has_verb = false;
@@ -64,7 +77,7 @@ Result<std::size_t> count_runtimes_words(const Words& command) {
       if (word != "exec") break;
       continue;
     }
-    const std::string name = word.substr(0, word.starts_with("--") ? word.find('=') : 2);
+    const std::string_view name = name_of_option(word);
     if (is_in(options_with_value, name)) {
       if (name == word) ++index;
     } else if (!is_in(flags, word)) {
@@ -79,12 +92,13 @@ Result<Words> find_runtimes_variables(const protocol::Part& part) {
   Words assignments;
   for (const std::string& entry : part.environment) {
     if (entry.starts_with("PATH=")) assignments.push_back(entry);
-    if (!entry.starts_with("APPTAINER_") && !entry.starts_with("SINGULARITY_")) continue;
-    const std::string name = entry.substr(0, entry.find('='));
-    const std::string setting = name.substr(name.find('_') + 1);
-    if (is_in(isolating_variables, setting))
-      return fail("a node's ranks cannot share a container that has {}; unset it", name);
-    if (is_in(passed_variables, setting)) assignments.push_back(entry);
+    const std::optional<std::string_view> setting = setting_in(entry);
+    if (!setting) continue;
+    if (is_in(isolating_variables, *setting)) {
+      return fail("a node's ranks cannot share a container that has {}; unset it",
+                  entry.substr(0, entry.find('=')));
+    }
+    if (is_in(passed_variables, *setting)) assignments.push_back(entry);
   }
   return assignments;
 }
@@ -98,6 +112,59 @@ std::string test_of_missing_mount(fs::path path) {
   return test + "; } >/dev/null 2>&1";
 }
 
+// A spare may lack it, and an agent in the container could not make it. A file server's is missing
+// only where that is not mounted, and must not be made on the disk beneath.
+std::string command_that_makes(const std::string& directory) {
+  if (std::error_code missing; !fs::is_directory(directory, missing) ||
+                               image::is_networked(directory) || is_exported(directory))
+    return "";
+  return fmt::format("; {} || mkdir -p -m 700 {} 2>/dev/null", test_of_missing_mount(directory),
+                     quoted_for_shell(directory));
+}
+
+// `name` is an option, or a variable without its prefix.
+void add_writable_sources(std::string_view name, std::string_view value, Words& sources) {
+  if (is_in("-B --bind BIND BINDPATH -H --home HOME", name)) {
+    for (const std::string_view bind : split(value, ",")) {
+      if (!bind.ends_with(":ro")) sources.emplace_back(bind.substr(0, bind.find(':')));
+    }
+  }
+  if (!is_in("--mount MOUNT", name)) return;
+  for (const std::string_view mount : split(value, "\n")) {
+    const std::vector<std::string_view> fields = split(mount, ",");
+    if (std::ranges::any_of(fields, std::bind_front(is_in, "ro readonly"))) continue;
+    for (const std::string_view field : fields) {
+      if (field.starts_with("source=") || field.starts_with("src="))
+        sources.emplace_back(field.substr(field.find('=') + 1));
+    }
+  }
+}
+
+// The bound directories whose contents travel. An empty one in place of any other would deceive
+// the ranks that move there.
+Words find_travelling_sources(std::span<const std::string> options, const protocol::Part& part) {
+  Words sources;
+  for (std::size_t index = 0; index < options.size(); ++index) {
+    const std::string_view word = options[index];
+    const std::string_view name = name_of_option(word);
+    if (!is_in(options_with_value, name)) continue;
+    const std::string_view rest = word.substr(name.size());
+    add_writable_sources(
+        name, rest.empty() ? options[++index] : rest.substr(rest.starts_with('=') ? 1 : 0),
+        sources);
+  }
+  for (const std::string_view entry : part.environment) {
+    if (const auto setting = setting_in(entry))
+      add_writable_sources(*setting, entry.substr(entry.find('=') + 1), sources);
+  }
+  for (std::string& source : sources) source = fs::path(part.working_directory) / source;
+  std::erase_if(sources, [](const std::string& source) {
+    struct stat status{};
+    return stat(source.c_str(), &status) != 0 || status.st_uid != geteuid() || status.st_uid == 0;
+  });
+  return sources;
+}
+
 // The command under which any node enters the program's container, with ferry's own files in it.
 // The runtime mounts the working directory, and fails for a missing source of any other mount.
 Result<Words> describe_entry(const protocol::JobSpec& spec, const protocol::Program& program) {
@@ -106,17 +173,13 @@ Result<Words> describe_entry(const protocol::JobSpec& spec, const protocol::Prog
   const std::size_t count = FERRY_TRY(count_runtimes_words(command));
   Words own_paths{agent::ferry_home()};
   if (!spec.agents.log_directory.empty()) own_paths.push_back(spec.agents.log_directory);
-  std::string script = "mkdir -p -m 700";
+  // The container may not show that file, and the launcher has read it.
+  std::string script = "unset FERRY_CONFIG; mkdir -p -m 700";
   for (const std::string& directory : own_paths) script += " " + quoted_for_shell(directory);
-  const std::string working = quoted_for_shell(part.working_directory);
-  // A spare may lack it, and an agent in the container could not make it. A file server's is
-  // missing only where that is not mounted, and must not be made on the disk beneath.
-  if (std::error_code missing; fs::is_directory(part.working_directory, missing) &&
-                               !image::is_networked(part.working_directory) &&
-                               !is_exported(part.working_directory))
-    script += fmt::format("; {} || mkdir -p -m 700 {} 2>/dev/null",
-                          test_of_missing_mount(part.working_directory), working);
-  script += fmt::format("; cd {}; ", working);
+  script += command_that_makes(part.working_directory);
+  for (const std::string& source : find_travelling_sources(std::span(command).first(count), part))
+    script += command_that_makes(source);
+  script += fmt::format("; cd {}; ", quoted_for_shell(part.working_directory));
   script += fmt::format(start_of_runtime, agent_announcement);
   own_paths.insert(own_paths.end(), {own_executable(), installed_file("")});
 
@@ -190,15 +253,46 @@ Result<Plan> plan_in_container(RunOptions options, const Plan& as_written) {
   return plan;
 }
 
+bool has_runtime_on_path(const protocol::Part& part) {
+  constexpr std::string_view name = "PATH=";
+  const auto path =
+      std::ranges::find_if(part.environment, [&](auto& entry) { return entry.starts_with(name); });
+  if (path == part.environment.end()) return false;
+  const auto directories = split(std::string_view(*path).substr(name.size()), ":");
+  return std::ranges::any_of(directories, [](const fs::path& directory) {
+    return access((directory / "apptainer").c_str(), X_OK) == 0 ||
+           access((directory / "singularity").c_str(), X_OK) == 0;
+  });
+}
+
+// A rank that starts a container of its own needs ferry's libraries in it. Apptainer complains if
+// it has both spellings of a variable with different values.
+void bind_installation(protocol::Part& part) {
+  bool is_set = false;
+  for (std::string& entry : part.environment) {
+    if (setting_in(entry) != "BIND") continue;
+    entry += (entry.ends_with('=') ? "" : ",") + installed_file("");
+    is_set = true;
+  }
+  if (is_set) return;
+  for (const char* name : {"APPTAINER_BIND=", "SINGULARITY_BIND="})
+    part.environment.push_back(name + installed_file(""));
+}
+
 }  // namespace
 
 Plan with_agents_in_container(const RunOptions& options, Plan as_written) {
-  if (options.native || std::ranges::none_of(as_written.spec.programs, starts_container))
-    return as_written;
-  Result<Plan> plan = plan_in_container(options, as_written);
-  if (plan) return std::move(*plan);
-  as_written.notes.push_back("no rank can move, since each starts a container of its own: " +
-                             plan.error().message);
+  if (options.native) return as_written;
+  const bool names_container = std::ranges::any_of(as_written.spec.programs, starts_container);
+  if (names_container) {
+    Result<Plan> plan = plan_in_container(options, as_written);
+    if (plan) return std::move(*plan);
+    as_written.notes.push_back("no rank can move, since each starts a container of its own: " +
+                               plan.error().message);
+  }
+  for (protocol::Part& part : as_written.spec.parts) {
+    if (names_container || has_runtime_on_path(part)) bind_installation(part);  // for a wrapper
+  }
   return as_written;
 }
 

@@ -2,5 +2,5 @@
 # Rule: that costs one drain, and the job ends with 0. In a control run the step binds the directory above, which every node has.
 # Cause: describe_entry() in cli/launch/container.cpp makes only the working directory, so no agent starts on the borrowed node.
 # SECONDS: 300
-need apptainer
+. "$HERE/cases/sites/any-apptainer.bash"
 . "$CASES/site.inc"

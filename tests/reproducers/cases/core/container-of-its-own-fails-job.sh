@@ -1,7 +1,7 @@
 # NO DRAIN: the line is `apptainer exec --writable-tmpfs IMAGE PROGRAM`, so that each rank starts a container of its own.
 # Rule: the job runs as under mpirun, although its ranks cannot move.
 # Cause: the container does not show ferry's library, and with_agents_in_container() in cli/launch/container.cpp adds no mount for it.
-need apptainer
+. "$HERE/cases/sites/any-apptainer.bash"
 mkdir -p image/{usr,etc,tmp,proc,sys,dev,var/{tmp,local},.singularity.d/env} "$SCRATCH"/opt/{bin,lib}
 ln -s usr/{bin,lib,lib64} image
 cp "$FERRY" "$SCRATCH/opt/bin/" && cp -R "${FERRY%/bin/ferry}/lib/ferry" "$SCRATCH/opt/lib/"

@@ -2,6 +2,7 @@
 # Rule (ferry-recover): it brings the files home, or exits 1. In a control run the job has no container.
 # Cause: the container's root of local files is the bound directory, so the store lies there. An agent outside searches only the tops of its own roots.
 CASES=$HERE/cases/sites
+. "$CASES/any-apptainer.bash"
 . "$CASES/apptainer.bash"
 make_site 2
 install -d -o $OWNER disk/run

@@ -2,6 +2,7 @@
 # Rule (containers.md): the agents start in the container. In a control run the file lies in a bound directory.
 # Cause: adopt_containers_settings() in cli/launch/container.cpp runs `ferry check` in the container with that variable.
 CASES=$HERE/cases/sites
+. "$CASES/any-apptainer.bash"
 . "$CASES/apptainer.bash"
 make_site 2
 install -d -o $OWNER disk/run

@@ -2,6 +2,7 @@
 # Rule (local-files.md: "A spare needs no staging"): the job starts, and the drain succeeds. In a control run the spare has the directory.
 # Cause: describe_entry() in cli/launch/container.cpp makes only the working directory, and Apptainer fails for any other missing source.
 CASES=$HERE/cases/sites
+. "$CASES/any-apptainer.bash"
 . "$CASES/apptainer.bash"
 mkdir sandbox/data
 make_site 2
