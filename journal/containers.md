@@ -21,4 +21,6 @@ Ranks must get the image's variables. To model Apptainer's rules would be a gues
   Stand-in nodes had hidden that. Now the whole container goes into the background. The `--agent-prefix` for Apptainer that the manual gave, untested, starts agents in the same way, and is no longer advised.
 - Apptainer itself does not start as root on the test machine, whose root lacks one capability. So root is untested, as is a setuid installation. The tests with sshd and Slurm, which run as root, use a script in its place.
 
+- An agent in a container knows too little of its node. [Files were lost for that](bugs/container-hides-files.md), so it now has a helper outside.
+
 The tests are in `tests/applications/test_apptainer.py`. They build their image from the host's own files.

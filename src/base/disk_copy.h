@@ -17,6 +17,8 @@ struct DiskCopy {
 
   Duration began{};  // the Unix time of its last walk, by that host's clock; zero for no copy
   std::vector<Root> roots;
+  // Empty, unless the agent's container hides files, which no copy has, or may. It names some.
+  std::string hidden_files;
   bool operator==(const DiskCopy&) const = default;
 };
 

@@ -14,12 +14,15 @@
 #include "agent/daemon/daemon.h"
 #include "agent/drained_boot.h"
 #include "agent/hold_point.h"
+#include "agent/home/hidden_files.h"
 #include "agent/hosting/leftovers.h"
 #include "agent/hosting/scratch_directories.h"
 #include "agent/kept_release.h"
 #include "agent/local_scope.h"
+#include "agent/outside_helper.h"
 #include "agent/root_key.h"
 #include "base/installation.h"
+#include "base/restart.h"
 #include "base/timeouts/job.h"
 #include "cli/job_signals.h"
 #include "cli/launch/key_request.h"
@@ -67,6 +70,8 @@ struct AgentArguments {
   std::string munged_secret;
   std::string munge_socket;
   std::string command;
+  std::string prefix;
+  std::string outside_socket;
 };
 
 // srun gives every agent the same arguments.
@@ -133,6 +138,16 @@ Result<> announce(const AgentArguments& options, const net::Address& address) {
   return {};
 }
 
+// `--under` is the last word, and `--background` must then be.
+Result<> enter_prefix(const AgentArguments& options) {
+  std::vector<std::string> command = FERRY_TRY(split_shell_words(options.prefix));
+  const Fd helper = FERRY_TRY(agent::start_outside_helper(agent::home::answer_about_hidden_files));
+  const std::vector<std::string> own = own_arguments();
+  command.insert(command.end(), {own[0], own[1], fmt::format("--outside={}", helper.get())});
+  command.insert(command.end(), own.begin() + 2, own.end() - 1);
+  return execute_command(command);
+}
+
 Result<int> serve(const AgentArguments& options) {
   const bool is_of_member = scheduler::is_agent_of_member();
   if (is_of_member) {
@@ -146,6 +161,9 @@ Result<int> serve(const AgentArguments& options) {
     const net::Key key = FERRY_TRY(read_key(options));
     FERRY_TRY(execute_with_key(words, key));
   }
+  if (!options.prefix.empty()) FERRY_TRY(enter_prefix(options));
+  if (!options.outside_socket.empty())
+    agent::use_outside_helper(parse_number<int>(options.outside_socket).value_or(-1));
   auto address = net::parse_address(options.listen);
   if (!address) return give_up(exit_bad_usage, address.error());
   const Result<LogOptions> log_options = read_log_options(options.log_directory);
@@ -224,6 +242,10 @@ Action declare_agent(Syntax& syntax) {
   syntax.option("--munge-socket", "PATH", options->munge_socket, "With --munged: munged's socket");
   syntax.option("--then", "COMMAND", options->command,
                 "For launchers: only run this, with the key on its standard input");
+  syntax.option("--under", "COMMAND", options->prefix,
+                "For launchers, as the last word: go on under this, and leave a helper outside");
+  syntax.option("--outside", "FD", options->outside_socket,
+                "For launchers: the socket to that helper");
   syntax.option("--rejoin", "ID", options->rejoin,
                 "For 'ferry rejoin': join only this running job, with only that job's key");
   syntax.option("--permit-digest", "HEX", options->permit_digest,

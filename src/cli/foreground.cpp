@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
+#include "cli/launch/left_files.h"
 #include "cli/launch/released_hosts.h"
 #include "net/worker.h"
 
@@ -57,6 +58,9 @@ int Foreground::follow() {
   while (!job_exit_) loop_.run();
   if (!job_exit_->reason.empty()) say("{}", job_exit_->reason);
   if (detach_outcome_ == Console::DetachOutcome::job_over) {
+    std::map<NodeId, std::string> left_files;
+    for (const NodeId node : drained_.nodes()) left_files[node] = console_.hidden_files_of(node);
+    note_left_files(console_.spec(), left_files);
     drained_.record_files_away(console_.spec(), console_.reported_stores());
     job_exit_->exit_status = homecoming_.finish(job_exit_->exit_status);
     note_released_hosts(console_.spec(), homecoming_.stores().all());

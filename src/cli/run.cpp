@@ -20,6 +20,7 @@
 #include "cli/launch/container.h"
 #include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"
+#include "cli/launch/left_files.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/programs.h"
 #include "cli/launch/script_notices.h"
@@ -424,6 +425,7 @@ Result<int> try_launch(const RunArguments& options, Plan plan, const LogOptions&
   if (spec.agents.launcher != protocol::Launcher::stand_in)
     spec.records = agent::home::read_known_records();
   FERRY_TRY(plan.has_files);
+  FERRY_TRY(check_no_files_left(spec, plan.places));
   const std::vector<std::string> notes = launch_notes(options, plan);
   if (const Result<> shared = share_equal_parts(spec); !shared)
     return give_up(exit_bad_usage, shared.error());

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/declared_directories.h"
 #include "base/resource_limit.h"
 #include "base/time.h"
@@ -133,6 +134,7 @@ struct AgentOptions {
   std::string key_file;                     // of standing agents; empty for the default
   // The nodes of each component of a heterogeneous allocation; empty if the job uses only one.
   std::vector<std::vector<std::string>> components;
+  Bytes launchers_disks;  // an image::local::Disks, if there is a prefix
 };
 
 // How nodes leave the job and return to it without a command.

@@ -55,6 +55,7 @@ Job::Parts::Parts(net::Loop& loop, protocol::Offer offer, const net::Credentials
       slow_node_watch(context, ranks, tree, moves, link_broker.paths()),
       obstacle_watch(context, ranks, tree),
       software_watch(context, ranks),
+      hidden_files(context, tree),
       health_command(context, tree, moves),
       suspension_watch(context, tree),
       spreading(context, ranks, tree, moves),
@@ -152,6 +153,7 @@ protocol::NodeReport Job::Parts::own_report() const {
   report.has_news_of_files = has_tried_home && home_service.has_news(spec.id);
   report.store_entries = context.store_log->ask(&home::StoreTable::for_report);
   moves.describe(report);
+  report.disk_copy.hidden_files = hidden_files.description();
   slow_node_watch.describe(report);
   return report;
 }
@@ -191,6 +193,7 @@ void Job::Parts::note_change(Rank rank) {
   moves.on_rank_change(rank);
   obstacle_watch.on_rank_change(rank);
   software_watch.on_rank_change(rank);
+  if (!ranks.find(rank) && context.is_first_node_of(rank)) hidden_files.on_departure();
   home_service.note_stores(spec.id, moves.stores());
   home_service.note_real_paths(spec.id,
                                std::ranges::any_of(ranks.reports(), [this](const auto& report) {

@@ -11,6 +11,7 @@
 #include "agent/health/obstacle_watch.h"
 #include "agent/health/slow_node.h"
 #include "agent/health/software_watch.h"
+#include "agent/home/hidden_files.h"
 #include "agent/hosting/boards.h"
 #include "agent/hosting/ranks.h"
 #include "agent/link_broker/link_broker.h"
@@ -102,6 +103,7 @@ struct Job::Parts {
   SlowNodeWatch slow_node_watch;
   ObstacleWatch obstacle_watch;
   SoftwareWatch software_watch;
+  home::HiddenFiles hidden_files;
   HealthCommand health_command;
   SuspensionWatch suspension_watch;
   Spreading spreading;

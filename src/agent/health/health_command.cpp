@@ -2,8 +2,8 @@
 
 #include "agent/health/health_output.h"
 #include "agent/health_command_line.h"
+#include "agent/outside_helper.h"
 #include "base/timeouts/health.h"
-#include "net/run_program.h"
 
 namespace ferry::agent {
 
@@ -14,7 +14,7 @@ HealthCommand::HealthCommand(Context& context, Tree& tree, Moves& moves)
 
 void HealthCommand::run() {
   const protocol::JobSpec& spec = context_.spec;
-  program_ = net::run_program(
+  program_ = run_on_node(
       context_.loop,
       health_command_line(spec.auto_drain_config.health_command,
                           spec.parts.front().working_directory, spec.name,

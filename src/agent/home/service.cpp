@@ -7,12 +7,12 @@
 #include "agent/home/real_path_users.h"
 #include "agent/home/store_links.h"
 #include "agent/home/store_notes.h"
+#include "agent/outside_helper.h"
 #include "base/random.h"
 #include "base/timeouts/health.h"
 #include "base/timeouts/home.h"
 #include "image/local/left_stores.h"
 #include "image/local/paths.h"
-#include "net/run_program.h"
 #include "protocol/borrow/roles.h"
 #include "scheduler/allocation.h"
 
@@ -361,7 +361,7 @@ void Service::check_health(Caller& caller) {
   caller.patience.emplace(loop_).after(timeouts::health_command,
                                        [&caller] { give_ticket(caller); });
   const auto& [command, directory, job_name] = caller.brought.health_check;
-  caller.health_check = net::run_program(
+  caller.health_check = run_on_node(
       loop_, health_command_line(command, directory, job_name, caller.self),
       [&caller](const Result<std::string>& output) {
         caller.brought.receipts.is_at_risk = !output && output.error().error_number == 0;

@@ -8,6 +8,7 @@
 #include "agent/contact.h"
 #include "agent/home/conflict_note.h"
 #include "agent/home/disk_proofs.h"
+#include "agent/home/hidden_files.h"
 #include "agent/home/outdated_files.h"
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_notes.h"
@@ -135,17 +136,22 @@ std::vector<std::string> find_old_files(const protocol::home::Gather& question) 
 }
 
 Result<Findings> look_for_uncopied(const protocol::home::Look& look, const DiskCopy& copy) {
+  const auto roots = FERRY_TRY(roots_to_look_at(look));
+  Findings findings{.old_files = FERRY_TRY(find_uncopied_files(roots, copy, look.log_directory))};
+  std::ranges::move(FERRY_TRY(find_hidden_files(look)), std::back_inserter(findings.old_files));
+  return findings;
+}
+
+}  // namespace
+
+Result<std::vector<local::WalkRules>> roots_to_look_at(const protocol::home::Look& look) {
   const local::Scope scope{.working_directory = look.working_directory,
                            .temporary_directory = scheduler::variable("TMPDIR"),
                            .home_directory = scheduler::variable("HOME"),
                            .own_paths = {ferry_home()},
                            .declared = look.declared};
-  const auto disks = FERRY_TRY(decode<local::Disks>(look.callers_disks));
-  const auto roots = FERRY_TRY(local::rules_for_all_roots(scope, disks));
-  return Findings{.old_files = FERRY_TRY(find_uncopied_files(roots, copy, look.log_directory))};
+  return local::rules_for_all_roots(scope, FERRY_TRY(decode<local::Disks>(look.callers_disks)));
 }
-
-}  // namespace
 
 local::Scope scope_of_search(std::vector<std::string> directories) {
   return {.own_paths = {ferry_home()}, .declared = {.local = std::move(directories)}};

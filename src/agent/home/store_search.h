@@ -3,6 +3,7 @@
 
 #include "agent/home/record.h"
 #include "image/local/store.h"
+#include "image/local/walk.h"
 #include "protocol/home/messages.h"
 #include "protocol/home/store_life.h"
 
@@ -10,6 +11,8 @@ namespace ferry::agent::home {
 
 // For stores in the usual roots, and in these directories.
 image::local::Scope scope_of_search(std::vector<std::string> directories);
+
+Result<std::vector<image::local::WalkRules>> roots_to_look_at(const protocol::home::Look& look);
 
 struct Search {
   std::string self;

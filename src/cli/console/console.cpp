@@ -346,6 +346,14 @@ std::vector<NodeId> Console::nodes_with_news_of_files() const {
   return nodes;
 }
 
+std::string Console::hidden_files_of(NodeId node) const {
+  std::string files;
+  for (const auto& [agent, row] : state_->membership->table().rows()) {
+    if (agent.node == node && files.empty()) files = row.record.report.disk_copy.hidden_files;
+  }
+  return files;
+}
+
 std::set<std::string> Console::nodes_in_second_allocations() const {
   std::set<std::string> names;
   for (const auto& [agent, row] : state_->membership->table().rows()) {

@@ -58,6 +58,7 @@ class Console {
 
   // The nodes whose last report says that they must be asked about local files, in order.
   std::vector<NodeId> nodes_with_news_of_files() const;
+  std::string hidden_files_of(NodeId node) const;  // see DiskCopy
   std::vector<protocol::home::StoreEntry> reported_stores() const;
   std::set<std::string> nodes_in_second_allocations() const;  // as their agents have reported
 

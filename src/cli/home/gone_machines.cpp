@@ -9,6 +9,8 @@
 #include "base/log.h"
 #include "cli/home/recorded_job.h"
 #include "cli/home/replaced_machines.h"
+#include "cli/launch/drained_nodes.h"
+#include "cli/launch/released_hosts.h"
 #include "image/local/seal.h"
 #include "image/wire.h"
 #include "scheduler/members.h"
@@ -81,6 +83,8 @@ Result<> clear_machine(const protocol::JobSpec& spec, NodeId node, const StoreEn
 // Outside Slurm the user chooses the hosts, and can name a replaced machine's successor instead.
 Result<> note_outdated_machines(const agent::home::Record& record, const StoreEntries& stores) {
   const bool is_slurms = record.agents.launcher == protocol::Launcher::slurm;
+  if (!is_slurms && record.agents.launcher != protocol::Launcher::stand_in)
+    note_replaced_heirs(find_successors({.nodes = record.nodes}, stores));
   for (const StoreEntry& store : stores) {
     if (store.left.root.empty() || (!is_slurms && !store.outdated_root.empty())) {
       FERRY_TRY(note_replaced_machine(store));

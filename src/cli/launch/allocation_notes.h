@@ -9,6 +9,8 @@
 
 namespace ferry::cli {
 
+std::string path_of_allocation_note(const std::string& allocation, const std::string& subject);
+
 Result<> write_allocation_note(const std::string& allocation, const std::string& subject,
                                const std::string& text);
 Result<> append_allocation_note(const std::string& allocation, const std::string& subject,

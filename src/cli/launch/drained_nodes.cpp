@@ -6,6 +6,7 @@
 //   heir NODE HEIR             those have all got their names on HEIR
 //   gone NODE JOB              and that job will bring none back, since `--gone` has named NODE
 //   moved NODE HEIR DIRECTORY  a job from that working directory has begun on HEIR in its place
+//   replaced HEIR MACHINE      that heir's place and files have gone to another machine
 //   back NODE                  a job has had it since
 #include "cli/launch/drained_nodes.h"
 
@@ -13,12 +14,14 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/text.h"
 #include "base/timeouts/home.h"
 #include "cli/launch/allocation_notes.h"
+#include "cli/launch/left_files.h"
 #include "cli/launch/own_host.h"
 #include "image/local/in_time.h"
 #include "image/proc.h"
@@ -45,7 +48,10 @@ struct DrainedNode {
 
 struct DrainRecord {
   std::map<std::string, DrainedNode> nodes;
-  Heirs moved;  // for this working directory
+  Heirs moved;       // for this working directory
+  Heirs last_heirs;  // even of the nodes that are back
+  NodeNames with_left_files;
+  NodeNames with_old_places;  // each node and heir of a "moved" line
   // Since a job last had the node.
   std::map<std::string, std::set<JobId>> jobs_that_left;
   std::map<std::string, NodeNames> all_heirs;
@@ -64,18 +70,24 @@ std::string own_directory_digest() {
   return std::to_string(hash_value(std::filesystem::current_path(error)));
 }
 
-std::string record_name(const protocol::AgentOptions& agents) {
-  return agents.launcher == Launcher::slurm ? agents.allocation : no_allocation;
-}
-
 void append_drains(const std::string& name, const std::string& lines) {
   if (lines.empty()) return;
   const Result<> noted = append_allocation_note(name, "drained", lines);
   if (!noted) say("a later job may start on drained nodes: {}", noted.error().message);
 }
 
+void replace_heir(DrainRecord& record, const std::string& heir, const std::string& machine) {
+  for (auto& [name, node] : record.nodes) {
+    if (node.heir == heir) node.heir = machine;
+  }
+  for (auto& [name, last] : record.moved) {
+    if (last == heir) last = machine;
+  }
+  record.last_heirs[heir] = machine;
+}
+
 DrainRecord read_drains(const std::string& name) {
-  DrainRecord record;
+  DrainRecord record{.with_left_files = nodes_with_left_files(name)};
   const std::string text = read_allocation_note(name, "drained");
   const std::string directory = own_directory_digest();
   for (const std::string_view line : split(text, "\n")) {
@@ -86,14 +98,19 @@ DrainRecord read_drains(const std::string& name) {
       record.jobs_that_left.erase(words[1]);
       record.all_heirs.erase(words[1]);
     }
+    if (words.size() >= 3 && (words[0] == "heir" || words[0] == "empty" || words[0] == "wanted"))
+      record.last_heirs[words[1]] = words[2];
     if (words.size() == 3 && words[0] == "heir" && record.nodes.contains(words[1]))
       record.all_heirs[words[1]].insert(record.nodes[words[1]].heir = words[2]);
     if (words.size() == 3 && words[0] == "gone" && record.nodes.contains(words[1])) {
       DrainedNode& node = record.nodes[words[1]];
       node.is_gone |= std::to_string(node.job) == words[2] && !node.heir.empty();
     }
-    if (words.size() == 4 && words[0] == "moved" && words[3] == directory)
-      record.moved[words[1]] = words[2];
+    if (words.size() == 4 && words[0] == "moved") {
+      record.with_old_places.insert({words[1], words[2]});
+      if (words[3] == directory) record.moved[words[1]] = words[2];
+    }
+    if (words.size() == 3 && words[0] == "replaced") replace_heir(record, words[1], words[2]);
     if (words.size() == 4 && (words[0] == "empty" || words[0] == "wanted"))
       record.nodes[words[1]] = {words[0], words[2] == "-" ? "" : words[2], words[3]};
     if (words.size() == 4 && words[0] == "at" && record.nodes.contains(words[1]))
@@ -170,8 +187,12 @@ Heirs find_closed(const DrainRecord& record, const NodeNames& candidates, Launch
   std::map<std::string, protocol::Address> away;
   for (const auto& [name, node] : record.nodes) {
     if (!candidates.contains(name)) continue;
-    if (node.kind == "empty" && is_own_script(node.script) && !has_rebooted(name, launcher))
-      closed.insert(name);
+    if (node.kind == "empty" && is_own_script(node.script) && !has_rebooted(name, launcher)) {
+      if (record.with_left_files.contains(name))
+        away[name] = node.address;
+      else
+        closed.insert(name);
+    }
     if (node.kind == "wanted") wanted.push_back(name);
     const protocol::home::StoreEntries owed = stores_named_on_heir(name, node);
     if (launcher != Launcher::slurm && (node.is_gone || lacks_only_new_files(owed))) {
@@ -219,6 +240,21 @@ void exchange_hosts(std::vector<Host>& list, Host one, Host other) {
 
 }  // namespace
 
+std::string drain_record_of(const protocol::AgentOptions& agents) {
+  return agents.launcher == Launcher::slurm ? agents.allocation : no_allocation;
+}
+
+std::vector<std::string> machines_before(const std::string& name, std::string node,
+                                         const std::string& heir) {
+  const Heirs heirs = read_drains(name).last_heirs;
+  std::vector<std::string> machines;
+  while (node != heir && std::ranges::count(machines, node) == 0) {
+    machines.push_back(node);
+    if (heirs.contains(node)) node = heirs.at(node);
+  }
+  return machines;
+}
+
 std::string own_script() {
   if (scheduler::in_allocation()) return scheduler::own_allocation();
   return identify_process(getsid(0)) + "," + identify_process(getppid());
@@ -264,7 +300,7 @@ void DrainedNodes::record_files_away(const protocol::JobSpec& spec,
       lines += fmt::format("away {} {} {} {}\n", node.name, node.address.host, node.address.port,
                            spec.id);
   }
-  append_drains(record_name(spec.agents), lines);
+  append_drains(drain_record_of(spec.agents), lines);
 }
 
 void DrainedNodes::record_empty_nodes(const protocol::JobSpec& spec,
@@ -296,7 +332,7 @@ void DrainedNodes::record_empty_nodes(const protocol::JobSpec& spec,
     const protocol::Address& address = spec.nodes[id].address;
     lines += fmt::format("at {} {} {}\n", name, address.host, address.port);
   }
-  append_drains(record_name(spec.agents), lines);
+  append_drains(drain_record_of(spec.agents), lines);
 }
 
 void note_heirs_of_drained(const protocol::AgentOptions& agents,
@@ -306,7 +342,22 @@ void note_heirs_of_drained(const protocol::AgentOptions& agents,
   for (const auto& [node, heir] : verdict.heirs) {
     if (!verdict.contested.contains(node)) lines += fmt::format("heir {} {}\n", node, heir);
   }
-  append_drains(record_name(agents), lines);
+  append_drains(drain_record_of(agents), lines);
+}
+
+void note_replaced_heirs(const Heirs& successors) {
+  if (successors.empty()) return;
+  const Heirs heirs = read_drains(no_allocation).last_heirs;
+  std::string lines;
+  for (const auto& [machine, successor] : successors) {
+    if (std::ranges::count(heirs | std::views::values, machine) > 0)
+      lines += fmt::format("replaced {} {}\n", machine, successor);
+  }
+  append_drains(no_allocation, lines);
+}
+
+NodeNames hosts_with_old_places() {
+  return read_drains(no_allocation).with_old_places;
 }
 
 void note_gone_hosts(const protocol::AgentOptions& agents, JobId job,
@@ -363,9 +414,11 @@ Result<> avoid_drained_hosts(Nodes& nodes) {
   NodeNames left_out;
   std::map<std::string, protocol::Address> unproven;
   for (const Host& spare : spares) {
-    if (!closed.contains(spare.name)) continue;
+    const bool is_closed = closed.contains(spare.name);
+    const bool has_lost_place = nodes.heirs_of_drained.contains(spare.name);
+    if (!is_closed && !(has_lost_place && record.nodes.contains(spare.name))) continue;
     const DrainedNode& node = record.nodes.at(spare.name);
-    if (node.kind == "away")
+    if (is_closed && node.kind == "away")
       left_out.insert(spare.name);
     else
       unproven[spare.name] = node.address;
@@ -381,7 +434,7 @@ Result<> avoid_drained_hosts(Nodes& nodes) {
 
 void note_launch_on_heirs(const protocol::JobSpec& spec, const Heirs& substitutes) {
   if (spec.agents.launcher == Launcher::stand_in) return;
-  const std::string name = record_name(spec.agents);
+  const std::string name = drain_record_of(spec.agents);
   const DrainRecord record = read_drains(name);
   std::string lines;
   for (const protocol::NodeSpec& node : spec.nodes) {

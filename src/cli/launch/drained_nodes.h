@@ -11,10 +11,18 @@ namespace ferry::cli {
 std::string own_script();
 bool is_own_script(std::string_view script);
 
+// The allocation whose record the job uses; empty outside Slurm.
+std::string drain_record_of(const protocol::AgentOptions& agents);
+
+// By that record: `node`, and the heirs that have had its place before `heir`.
+std::vector<std::string> machines_before(const std::string& name, std::string node,
+                                         const std::string& heir);
+
 // Follows a job's events, for the record that its end leaves.
 class DrainedNodes {
  public:
   void add(const protocol::history::Event& event);
+  const std::set<NodeId>& nodes() const { return drained_; }
   // Before the job's files go home, and afterwards: only then is a store known to have had none.
   void record_files_away(const protocol::JobSpec& spec,
                          const protocol::home::StoreEntries& stores) const;
@@ -31,6 +39,13 @@ class DrainedNodes {
 // After files have got their names on other nodes.
 void note_heirs_of_drained(const protocol::AgentOptions& agents,
                            const protocol::home::Verdict& verdict);
+
+// Outside Slurm, after a job: by replaced machine, the one that has got its files.
+void note_replaced_heirs(const Heirs& successors);
+
+// Outside Slurm: those that have handed a place on, or taken one. Later jobs may have removed files
+// elsewhere that such a host still has.
+NodeNames hosts_with_old_places();
 
 // After `ferry recover --gone`.
 void note_gone_hosts(const protocol::AgentOptions& agents, JobId job,

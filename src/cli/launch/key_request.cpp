@@ -58,6 +58,10 @@ Result<> execute_with_key(const std::vector<std::string>& command, const net::Ke
   const Pipe pipe = FERRY_TRY(make_pipe());
   FERRY_TRY(write_all(pipe.write_end.get(), as_bytes(key.to_hex())));
   dup2(pipe.read_end.get(), STDIN_FILENO);
+  return execute_command(command);
+}
+
+Result<> execute_command(const std::vector<std::string>& command) {
   const std::vector<char*> arguments = pointers_to(command);
   const rlimit core_limit = first_core_limit();
   setrlimit(RLIMIT_CORE, &core_limit);

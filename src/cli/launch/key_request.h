@@ -19,5 +19,6 @@ Result<std::string> answer_key_request(const net::Key& key, std::string_view req
 
 // Replaces this process by the command, which reads the key on its standard input.
 Result<> execute_with_key(const std::vector<std::string>& command, const net::Key& key);
+Result<> execute_command(const std::vector<std::string>& command);  // likewise, with no key
 
 }  // namespace ferry::cli

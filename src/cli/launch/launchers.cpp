@@ -15,6 +15,23 @@
 #include "scheduler/steps.h"
 
 namespace ferry::cli {
+namespace {
+
+// The agent enters the prefix by itself, and leaves a helper outside; see outside_helper.h. A node
+// need not be able to run ferry there. Stand-in nodes have no files of their own.
+std::vector<std::string> entry_of(const AgentOptions& agents) {
+  if (agents.prefix.empty() || agents.launcher == protocol::Launcher::stand_in)
+    return agents.prefix;
+  std::string prefix = "env";
+  for (const std::string& word : agents.prefix) prefix += " " + quoted_for_shell(word);
+  return {"sh", "-c",
+          fmt::format(R"(under={}; "$0" --version >/dev/null 2>&1 && )"
+                      R"(exec "$0" "$@" --under="$under"; )"
+                      R"(shift; eval "exec $under"' "$0" agent --outside=none "$@"')",
+                      quoted_for_shell(prefix))};
+}
+
+}  // namespace
 
 bool is_loopback(std::string_view host) {
   return host == "localhost" || host == "127.0.0.1";
@@ -56,7 +73,7 @@ std::string own_host_name() {
 
 std::vector<std::string> agent_arguments(const protocol::Address& listen, std::string_view name,
                                          const AgentOptions& agents) {
-  std::vector<std::string> arguments = agents.prefix;
+  std::vector<std::string> arguments = entry_of(agents);
   arguments.insert(arguments.end(), {own_executable(), "agent", "--listen", net::to_string(listen),
                                      "--ask-key", "--one-job"});
   arguments.push_back("--release=" + protocol::release_name());

@@ -163,6 +163,11 @@ void name_possible_heirs(const protocol::JobSpec& spec, const NodeNames& outside
                          protocol::home::Gather& question) {
   if (spec.agents.launcher == Launcher::ssh || spec.agents.launcher == Launcher::none) {
     if (!spec.first_nodes.empty()) question.heirs = possible_heirs({}, spec, outside);
+    const NodeNames old = hosts_with_old_places();
+    if (std::ranges::find_first_of(question.heirs, old) != question.heirs.end()) {
+      // Not a timeout: the earliest time, since an heir's files of any age may be the script's.
+      question.allocation_began = Duration(1);
+    }
   }
   if (spec.agents.launcher != Launcher::slurm) return;
   const Places places = read_places(spec.agents.allocation);

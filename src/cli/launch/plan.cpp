@@ -8,6 +8,7 @@
 #include "agent/contact.h"
 #include "agent/hosting/cpu_places.h"
 #include "agent/root_key.h"
+#include "base/codec.h"
 #include "base/fd.h"
 #include "base/hostlist.h"
 #include "base/random.h"
@@ -22,6 +23,7 @@
 #include "cli/launch/shrunk_lines.h"
 #include "cli/mpi/variables.h"
 #include "cli/seconds.h"
+#include "image/local/disks.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 #include "scheduler/granted_nodes.h"
@@ -207,6 +209,8 @@ Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launche
   if (launcher == Launcher::none && !agents.prefix.empty()) {
     return fail("--launcher none starts no agent; drop --agent-prefix, and start each under it");
   }
+  if (!agents.prefix.empty())
+    agents.launchers_disks = encode(FERRY_TRY(image::local::describe_disks()));
   const char* usual_ssh = std::getenv("FERRY_SSH");
   if (agents.ssh.empty())
     agents.ssh = usual_ssh != nullptr && *usual_ssh != '\0' ? usual_ssh : "ssh";

@@ -125,6 +125,26 @@ void note_released_hosts(const protocol::JobSpec& spec,
     say("a later job may start on a released host: {}", noted.error().message);
 }
 
+Heirs find_successors(const protocol::JobSpec& spec, const protocol::home::StoreEntries& stores) {
+  protocol::home::StoreTable table;
+  table.merge(stores);
+  const protocol::home::StoreEntries owed = table.owed();
+  // Only then can a place go to a machine that stands for another host.
+  const bool borrows = std::ranges::any_of(spec.nodes, &protocol::NodeSpec::is_vacant);
+  Heirs successors;
+  for (const protocol::NodeSpec& place : spec.nodes) {
+    const std::string& first = protocol::borrow::first_machine_of(place);
+    if (first.empty() || place.former.empty() ||
+        std::ranges::count(owed, first, &protocol::home::StoreEntry::first_node) > 0)
+      continue;
+    const std::optional<NodeId> home = find_successor(spec, first, stores);
+    if (!home && borrows) continue;
+    const std::string& successor = home ? spec.nodes[*home].name : place.name;
+    if (successor != first) successors[first] = successor;
+  }
+  return successors;
+}
+
 Result<> follow_released_hosts(Nodes& nodes) {
   const std::string text = read_allocation_note("", released_note);
   const std::string cure = fmt::format(

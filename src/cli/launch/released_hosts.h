@@ -10,6 +10,9 @@ namespace ferry::cli {
 void note_released_hosts(const protocol::JobSpec& spec,
                          const protocol::home::StoreEntries& stores);  // at the job's end
 
+// By each host of the launch that was replaced or released: the one that has got all its files.
+Heirs find_successors(const protocol::JobSpec& spec, const protocol::home::StoreEntries& stores);
+
 // Puts each successor in its host's place. An error if a host has none.
 Result<> follow_released_hosts(Nodes& nodes);
 

@@ -73,7 +73,12 @@ class Examiner {
     return role.files.holder == holder_on(spec_, machine) && role.may_have_names;
   }
 
+  bool has_hidden_files(NodeId node) const {
+    return !views_[node].report.disk_copy.hidden_files.empty();
+  }
+
   bool shares_disks(NodeId node) const {
+    if (has_hidden_files(node)) return false;
     return std::ranges::any_of(spec_.others_after(node), [&](NodeId other) {
       const auto& [report, in_touch] = views_[other];
       return in_touch && report.cordon == protocol::Cordon::open &&
@@ -90,7 +95,9 @@ class Examiner {
     return have_ranks_begun_on(node) && counts ? views_[node].report.disk_copy : DiskCopy();
   }
 
-  bool has_copy(NodeId node) const { return copy_of(node).began != Duration(); }
+  bool has_copy(NodeId node) const {
+    return copy_of(node).began != Duration() && !has_hidden_files(node);
+  }
 
   // Only runs reach a member, and none has started there since the carrier took the role.
   bool needs_look(NodeId node) const {

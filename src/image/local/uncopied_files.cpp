@@ -45,8 +45,16 @@ bool lacks_files(const WalkRules& rules, const DiskCopy& copy, std::uint64_t fou
   return root != copy.roots.end() && found < root->files && access(rules.root.c_str(), R_OK) == 0;
 }
 
+bool is_shown(const Place& place, const Mounts& shown) {
+  return std::ranges::any_of(shown, [&](const Mount& mount) {
+    return mount.is_writable && mount.device == place.device && is_within(place.path, mount.root) &&
+           mount_at(joined(mount.point, relative_to(place.path, mount.root)), shown) == &mount;
+  });
+}
+
 Result<> add_uncopied(const WalkRules& rules, const DiskCopy& copy,
-                      const std::string& log_directory, std::vector<std::string>& found) {
+                      const std::string& log_directory, std::vector<std::string>& found,
+                      const std::function<bool(const std::string&)>& is_exempt = {}) {
   const Fd top = FERRY_TRY(open_guarded(rules.root, O_PATH | O_DIRECTORY));
   const Tree tree = FERRY_TRY(walk(top.get(), rules));
   const EarlyCopies early = FERRY_TRY(early_copies_in(rules.root));
@@ -56,7 +64,8 @@ Result<> add_uncopied(const WalkRules& rules, const DiskCopy& copy,
       if (!is_own_file(entry) || entry.status.times.changed <= copy.began) continue;
       const std::string path = joined(directory.path, entry.name);
       if (found.size() < named_uncopied_max && !is_as_copied_early(early, path, entry.status) &&
-          !(has_logs && entry.name.find(".log") != std::string::npos))
+          !(has_logs && entry.name.find(".log") != std::string::npos) &&
+          !(is_exempt && is_exempt(joined(rules.root, path))))
         found.push_back(joined(rules.root, path));
     }
   }
@@ -101,6 +110,19 @@ Result<std::vector<std::string>> find_uncopied_files(const std::vector<WalkRules
                                                      const std::string& log_directory) {
   std::vector<std::string> found;
   for (const WalkRules& rules : roots) FERRY_TRY(add_uncopied(rules, copy, log_directory, found));
+  return found;
+}
+
+Result<std::vector<std::string>> find_unshown_files(const std::vector<WalkRules>& roots,
+                                                    const Mounts& shown,
+                                                    const std::string& log_directory) {
+  const Mounts here = FERRY_TRY(describe_disks()).mounts;
+  const auto travels = [&](const std::string& path) {
+    return is_shown(place_of(path, here), shown);
+  };
+  std::vector<std::string> found;
+  for (const WalkRules& rules : roots)
+    FERRY_TRY(add_uncopied(rules, {}, log_directory, found, travels));
   return found;
 }
 

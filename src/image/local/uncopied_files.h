@@ -19,4 +19,9 @@ Result<std::vector<std::string>> find_uncopied_files(const std::vector<WalkRules
                                                      const DiskCopy& copy,
                                                      const std::string& log_directory);
 
+// Some of the files that no writable mount of `shown`, a container's, leads to. Blocks.
+Result<std::vector<std::string>> find_unshown_files(const std::vector<WalkRules>& roots,
+                                                    const Mounts& shown,
+                                                    const std::string& log_directory);
+
 }  // namespace ferry::image::local

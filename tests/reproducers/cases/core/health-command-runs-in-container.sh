@@ -2,6 +2,7 @@
 # Rule: a healthy node is not drained. In a control run the job has no container.
 # Cause: the agent runs the command, and cli/launch/container.cpp has put the agent into the container.
 CASES=$HERE/cases/sites
+. "$CASES/any-apptainer.bash"
 . "$CASES/apptainer.bash"
 make_site 2
 install -d -o $OWNER disk/run
