@@ -95,6 +95,8 @@ DrainRecord read_drains(const std::string& name) {
     const std::vector<std::string> words(fields.begin(), fields.end());
     if (words.size() == 2 && words[0] == "back") {
       record.nodes.erase(words[1]);
+      // Launches from here would still follow one of its heirs.
+      if (record.moved.contains(words[1]) && record.all_heirs[words[1]].size() > 1) continue;
       record.jobs_that_left.erase(words[1]);
       record.all_heirs.erase(words[1]);
     }
@@ -392,6 +394,7 @@ Result<> avoid_drained_hosts(Nodes& nodes) {
   for (const Host& host : std::span(nodes.hosts).first(nodes.hosts.size() - nodes.spares)) {
     const std::string place = host.name;
     std::string heir = record.moved.contains(place) ? record.moved.at(place) : place;
+    if (heir != place) FERRY_TRY(check_has_one_heir(record, place));
     for (NodeNames seen; closed.contains(heir) && seen.insert(heir).second;) {
       FERRY_TRY(check_has_one_heir(record, heir));
       heir = closed.at(heir);
