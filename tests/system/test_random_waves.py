@@ -24,8 +24,10 @@ signal.signal(signal.SIGTERM, lambda *_: None)"""
 SAVE = """
 os.pwrite(restart, b"{letter}" * {size}, 0); os.fsync(restart); os.fsync(log.fileno())
 print("saved", flush=True)"""
+STAT_LOG = "os.stat('log.0')"
+STAT_LOG_AFTER_SCRIPT = f"try: {STAT_LOG}\nexcept FileNotFoundError: pass"  # the script may have renamed it
 CALLS = [
-    "os.stat('restart.0')",
+    STAT_LOG,
     "glob.glob('log.*')",
     "pwd.getpwuid(0)",
     "socket.getaddrinfo('localhost', 0)",
@@ -85,7 +87,8 @@ class RandomJob:
             room = int(self.hosts.shell(destination, "df -k --output=avail .").split()[-1])
             self.hosts.shell(destination, f"fallocate -l {room - 600}K {FILLER}")
         if self.choose.random() < 0.5:
-            self.mates.run_in_all(self.choose.choice(CALLS))
+            call = self.choose.choice(CALLS)
+            self.mates.run_in_all(STAT_LOG_AFTER_SCRIPT if call == STAT_LOG and self.has_script else call)
 
     def go_to_random_point(self, drain):
         """It may be one of a later wave, of the plain copy that follows, or of the way back."""

@@ -931,6 +931,18 @@ TEST_F(Drain, OversubscribesOnRequestOrBeforeADeadlineAsFarAsMemoryAllows) {
   }
 }
 
+TEST_F(Drain, WarnsAtOnceIfOnlyWhatItsRanksContainMakesItLate) {
+  for (const std::uint32_t threads : {3U, 5'000U}) {
+    node.leaving.clear();
+    node.contents = [threads](Rank) { return RankContents{1, threads, 20}; };
+    start_with_one_rank({.only = {1}, .deadline = 8s});
+    for (const ProbePath& probe : take<ProbePath>())
+      task->on_probe(probe.node, PathRate{1000 * mebibyte});
+    advance();
+    EXPECT_EQ(take<WarnOfLateness>().size(), threads > 3 ? 1U : 0U);
+  }
+}
+
 TEST_F(Drain, RisksTheMemoryOfItsSourceOnlyBeforeADeadline) {
   for (const auto& options : {move::MoveOptions{}, {.deadline = 90s}}) {
     node.leaving.clear();
