@@ -35,7 +35,7 @@ Slurm's `sbcast` has no hook, and after the split it copies to one node and exit
 | `LD_AUDIT` | The loader then sets up thread-local storage before it loads a program's libraries, which is known to break some. Only reasoned |
 | **A library in `LD_PRELOAD` with only a constructor** | Chosen. It sees every start, before the program does anything |
 
-It has two known harms. AddressSanitizer refuses to run behind another library, so this one turns that check off, as the ranks' library does. A container that inherits the variable but lacks the file prints a warning for each program, so the library takes itself out for Apptainer and Singularity.
+I knew of two harms, and a tester [found three more](bugs/script-hook-breaks-programs.md). AddressSanitizer refuses to run behind another library, so this one turns that check off, as the ranks' library does. A container that inherits the variable but lacks the file prints a warning for each program, so the library takes itself out for Apptainer and Singularity.
 
 ## What cannot be matched
 

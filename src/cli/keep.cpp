@@ -135,6 +135,13 @@ Result<int> relay_signals(pid_t launcher) {
   return 0;
 }
 
+// A program that stands for ssh may act by its name.
+Result<> log_in(const std::vector<std::string>& command) {
+  const auto words = FERRY_TRY(direct_login({command.begin() + 1, command.end()}));
+  execv(command.front().c_str(), pointers_to(words).data());
+  return fail_errno("cannot run {}", command.front());
+}
+
 Result<int> keep(const KeepArguments& options) {
   const rlimit cores = first_core_limit();  // this holds no key, and its programs inherit the limit
   setrlimit(RLIMIT_CORE, &cores);
@@ -142,7 +149,7 @@ Result<int> keep(const KeepArguments& options) {
   if (options.kind == broadcast_option)
     return give_up(exit_failure, stand_in_for_sbcast(options.command).error());
   if (options.kind == login_option)
-    return give_up(exit_of_failed_login, direct_login(options.command).and_then(become).error());
+    return give_up(exit_of_failed_login, log_in(options.command).error());
   if (!options.command.empty())
     return give_up(protocol::exit_stopped_by_ferry, run_script(options.command).error());
   if (!options.first.empty()) return keep_node(options.first, options.peers);

@@ -1,6 +1,9 @@
 #include "cli/keep/logins.h"
 
+#include <sys/utsname.h>
+
 #include <algorithm>
+#include <cstring>
 
 #include "cli/rejoin/seats.h"
 #include "cli/script/job_shape.h"
@@ -12,6 +15,14 @@ namespace {
 bool is_node_of_script(const std::string& name) {
   const auto nodes = scheduler::own_nodes(std::nullopt);
   return nodes && std::ranges::count(*nodes, name, &scheduler::AllocatedNode::name) > 0;
+}
+
+// A host of another domain may be named like a node.
+std::string without_own_domain(const std::string& name) {
+  utsname own{};
+  const char* const domain = uname(&own) == 0 ? std::strchr(own.nodename, '.') : nullptr;
+  if (domain == nullptr || !name.ends_with(domain)) return name;
+  return name.substr(0, name.size() - std::strlen(domain));
 }
 
 }  // namespace
@@ -32,7 +43,7 @@ Result<std::vector<std::string>> direct_login(std::vector<std::string> words) {
   std::string& destination = words[*index];
   const std::size_t start = destination.rfind('@') + 1;
   std::string name = destination.substr(start);
-  if (!is_node_of_script(name)) name = name.substr(0, name.find('.'));
+  if (!is_node_of_script(name)) name = without_own_domain(name);
   if (!is_node_of_script(name)) return words;
   if (Result<ShapeNote> note = ShapeNote::open();
       note && note->is_undecided() && name != scheduler::own_node_name())

@@ -28,6 +28,11 @@ cat >"$draft"; [ "$(wc -c <"$draft")" -eq "$2" ]; chmod "$3" "$draft"
 [ -z "$5" ] || touch -d "@$5" "$draft"
 mv -fT "$draft" "$1")sh";
 
+Result<> become(const std::vector<std::string>& words) {
+  execv(words.front().c_str(), pointers_to(words).data());
+  return fail_errno("cannot run {}", words.front());
+}
+
 // A step of ferry's reaches each role's machine, and makes the file one of the role's.
 Result<> broadcast_by_step(const scheduler::Broadcast& copy, const std::string& srun) {
   const Fd source = FERRY_TRY(open_file(copy.source, O_RDONLY));
@@ -44,11 +49,6 @@ Result<> broadcast_by_step(const scheduler::Broadcast& copy, const std::string& 
 }
 
 }  // namespace
-
-Result<> become(const std::vector<std::string>& words) {
-  execv(words.front().c_str(), pointers_to(words).data());
-  return fail_errno("cannot run {}", words.front());
-}
 
 bool is_mpis_daemon(const std::string& program) {
   const std::string name = std::filesystem::path(program).filename();

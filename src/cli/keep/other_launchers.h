@@ -20,9 +20,6 @@ Result<> stand_in_for_sbcast(const std::vector<std::string>& words);
 // line that ferry cannot read. Returns if that is not possible.
 void leave_line_to_mpis_launcher(std::span<const std::string> words, const std::string& reason);
 
-// Returns only if it fails.
-Result<> become(const std::vector<std::string>& words);
-
 // An MPI's own launcher starts its daemons with srun.
 bool is_mpis_daemon(const std::string& program);
 

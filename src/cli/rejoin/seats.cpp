@@ -359,6 +359,13 @@ Error cancel_script(const std::string& first, Error loss, bool requeues) {
 
 Result<std::string> use_machine_of_role(const std::string& name) {
   const std::string first = scheduler::own_allocation();
+  if (name == scheduler::own_node_name()) return name;
+  // Where the record answers, a login does not depend on the controller.
+  const RoleRecord record = FERRY_TRY(read_role_record(first));
+  const protocol::borrow::Role known(name, record, FERRY_TRY(read_owed_stores(first)));
+  if (known.files().state == protocol::borrow::RoleFiles::State::named &&
+      known.stores_away(true).empty())
+    return known.files().holder.machine;
   const ScriptFiles script = FERRY_TRY(read_patiently(first));
   if (script.roster().first.contains(name)) return name;
   const ScriptFiles::Role role = script.role(name);

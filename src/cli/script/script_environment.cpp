@@ -50,8 +50,12 @@ void insert_step_hook() {
 void insert_program_hook() {
   const std::string library = installed_file(hook_library);
   const std::string others = variable("LD_PRELOAD");
-  if (library.find_first_of(": ") == library.npos)
-    setenv("LD_PRELOAD", (others.empty() ? library : others + ":" + library).c_str(), 1);
+  if (library.find_first_of(": ") != library.npos) return;
+  setenv("LD_PRELOAD", (others.empty() ? library : others + ":" + library).c_str(), 1);
+  // The library says the same, but a program's own defaults hide that.
+  const std::string any_order = "verify_asan_link_order=0";
+  if (const std::string options = variable("ASAN_OPTIONS"); !options.starts_with(any_order))
+    setenv("ASAN_OPTIONS", (options.empty() ? any_order : any_order + ":" + options).c_str(), 1);
 }
 
 }  // namespace

@@ -10,9 +10,12 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
-#include <tuple>
+#include <string_view>
 
 #include "cli/script/hook/names.h"
+
+// A program with musl loads this too, so nothing else here may be glibc's alone.
+extern "C" [[gnu::weak, gnu::visibility("default")]] const char* gnu_get_libc_version() noexcept;
 
 namespace ferry::cli {
 namespace {
@@ -37,19 +40,22 @@ void become_ferry(const char* option, int count, char** words) {
   if (stand_ins == nullptr || std::getenv("SLURM_JOB_ID") == nullptr ||
       readlink("/proc/self/exe", real.data(), real.size() - 1) < 0)
     return;
-  std::array<char, PATH_MAX> ferry{};
-  std::ignore = std::snprintf(ferry.data(), ferry.size(), "%.*s/../../../bin/ferry",
-                              static_cast<int>(std::strcspn(stand_ins, ":")), stand_ins);
+  constexpr std::string_view rest = "/../../../bin/ferry";
+  std::array<char, PATH_MAX + rest.size() + 1> ferry{};
+  const std::size_t length = std::min<std::size_t>(std::strcspn(stand_ins, ":"), PATH_MAX);
+  std::ranges::copy(rest, std::copy_n(stand_ins, length, ferry.begin()));
   const std::array<const char*, 4> start{ferry.data(), "keep", option, real.data()};
-  auto** const line = static_cast<const char**>(alloca((start.size() + count) * sizeof(char*)));
-  std::copy_n(words + 1, count, std::ranges::copy(start, line).out);
+  auto** const line = static_cast<const char**>(alloca((start.size() + count + 1) * sizeof(char*)));
+  std::copy_n(words, count + 1, std::ranges::copy(start, line).out);
   execv(ferry.data(), const_cast<char**>(line));
   std::perror(ferry.data());
   _exit(EXIT_FAILURE);
 }
 
+// Only glibc gives a constructor the arguments.
 [[gnu::constructor]] void look_at_program(int count, char** words) {
-  if (is_program("sbcast")) become_ferry(broadcast_option, count, words);
+  if (gnu_get_libc_version == nullptr) return;
+  if (is_program("sbcast")) become_ferry(broadcast_option, count - 1, words + 1);
   if (is_program("ssh")) become_ferry(login_option, count, words);
   if (is_program("apptainer") || is_program("singularity")) leave_environment();
 }

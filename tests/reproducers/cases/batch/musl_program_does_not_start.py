@@ -1,0 +1,14 @@
+import subprocess
+
+from batch_site import CONTROL, HEADER, require, site_of
+
+SOURCE = """#include <stdio.h>
+int main(void) { puts("fine"); }
+"""
+
+with site_of(2) as site:
+    site.user.write("tool.c", SOURCE)
+    subprocess.run("musl-gcc -o tool tool.c", shell=True, cwd=site.user.home, check=True)
+    outcome = site.end_of(site.sbatch(HEADER + "./tool\n", plain=CONTROL))
+    said = site.user.read("out").strip()
+    require((outcome, said) == ("COMPLETED 0:0", "fine"), f"the job is {outcome}: {said}")
