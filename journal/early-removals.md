@@ -23,6 +23,8 @@ The first form gave them their own names back in every other case. That would ha
 
 A drain discards the unchanged copy of ranks that have exited. After a rename away and back, the first node would then have lacked that name. So a store that has sent removals never counts as unchanged (`files/input-renamed-away-and-back`).
 
+At first any file went aside. A script that staged the next input on a disk with room for one then got `ENOSPC`, since its own `rm` freed nothing, as a second tester (a model) showed (`files/removed-input-keeps-its-room`). Removed files now need the margin that copies need, so they take a quarter of the free room at most. A larger one keeps its name.
+
 ## The tests' races
 
 Many cases have a rank remove a file, and the script touch it at once. On a full machine the removal could now come first. To find them, the 159 cases with a removal or a rename ran with a pause of 4 s after each such step. A run of all the cases of local files with that pause found one more of the first kind.
@@ -48,7 +50,7 @@ The seeds 100 to 135 of `files/histories` ran with `COUNT=60 ROUNDS=3`, half of 
 
 ## What is left
 
-A file stays if the script has touched, linked or opened it, or while a later file has not come. For two seconds after the ranks' removal, `cp -u` still skips it.
+A file stays if the script has touched, linked or opened it, if the room is short, or while a later file has not come. For two seconds after the ranks' removal, `cp -u` still skips it.
 
 ## Other limits that were weighed again
 

@@ -6,6 +6,7 @@
 
 #include "base/hang_watch.h"
 #include "image/home/early_root.h"
+#include "image/home/free_room.h"
 #include "image/local/paths.h"
 
 namespace ferry::image::home {
@@ -87,6 +88,25 @@ void EarlyRoot::put_aside(const local::FreedName& name, int directory, int aside
   has_changed_ = true;
 }
 
+// The script's own removal no longer frees a file that is aside. The smallest go first.
+void EarlyRoot::keep_those_that_fit(std::vector<local::FreedName>& names,
+                                    const FileStates& removed) const {
+  for (local::FreedName& name : names) {
+    name.bytes = real_.status_of(name.path).allocated_bytes;
+    for (auto each = removed.lower_bound(name.path + '/');
+         each != removed.end() && is_within(each->first, name.path); ++each)
+      name.bytes += real_.status_of(each->first).allocated_bytes;
+  }
+  std::ranges::sort(names, {}, &local::FreedName::bytes);
+  std::uint64_t bytes = 0;
+  for (const local::FreedName& name : freed_ | std::views::values) bytes += name.bytes;
+  const auto first_misfit = std::ranges::find_if(names, [&](const local::FreedName& name) {
+    bytes += name.bytes;
+    return free_bytes_in(open_directory_of(name.path).top()) < free_bytes_per_early_byte * bytes;
+  });
+  names.erase(first_misfit, names.end());
+}
+
 // A marker goes before the files for which it speaks.
 Result<> EarlyRoot::free_names(const FileStates& removed, Duration unsent) {
   const auto is_idle = [&](const std::string& path) {
@@ -99,6 +119,7 @@ Result<> EarlyRoot::free_names(const FileStates& removed, Duration unsent) {
     if (const auto last = idle_version(path, left))
       names.emplace_back(path, identity_of(left), *last);
   }
+  keep_those_that_fit(names, removed);
   if (names.empty()) return {};
   std::ranges::sort(names, std::greater(), [](const auto& name) { return name.last.modified; });
   const Fd aside = FERRY_TRY(open_aside_directory());

@@ -8,8 +8,6 @@
 namespace ferry::image::home {
 namespace {
 
-// The return needs room for a later version beside each copy, and the script needs some too.
-constexpr std::uint64_t free_bytes_per_early_byte = 3;
 // Without ferry, the script's node would have the group's files too. But ranks that work there in a
 // store have them a second time, and may fill the rest at any moment. Copies go again when half of
 // this is left.

@@ -10,6 +10,9 @@ namespace ferry::image::home {
 
 using local::EarlyCopy;
 
+// The return needs room for a later version beside each copy, and the script needs some too.
+constexpr std::uint64_t free_bytes_per_early_byte = 3;
+
 // Whether the node's file is that very version, with the same rights.
 bool is_untouched(const FileState& here, const std::optional<FileState>& known);
 
@@ -76,6 +79,7 @@ class EarlyRoot {
   bool may_withdraw(const std::string& path) const;
   std::optional<FileState> idle_version(const std::string& path, const FileState& left) const;
   bool may_free(const std::string& path, const FileStates& removed, Duration unsent) const;
+  void keep_those_that_fit(std::vector<local::FreedName>& names, const FileStates& removed) const;
   Result<Fd> open_aside_directory() const;
   void put_aside(const local::FreedName& name, int directory, int aside);
   void follow_linked_original(const OfferedFile& file);

@@ -63,8 +63,9 @@ struct EarlyCopy {
 // a cleaner in the store may have done the removal.
 struct FreedName {
   std::string path;
-  Identity original;  // that left under it
-  FileState last;     // the version that had it in the end
+  Identity original;        // that left under it
+  FileState last;           // the version that had it in the end
+  std::uint64_t bytes = 0;  // with all below it
 };
 
 struct EarlyList {
