@@ -51,7 +51,7 @@ struct DrainRecord {
   Heirs moved;       // for this working directory
   Heirs last_heirs;  // even of the nodes that are back
   NodeNames with_left_files;
-  NodeNames with_old_places;  // each node and heir of a "moved" line
+  std::map<std::string, NodeNames> holders;  // all that have had each place of `moved`
   // Since a job last had the node.
   std::map<std::string, std::set<JobId>> jobs_that_left;
   std::map<std::string, NodeNames> all_heirs;
@@ -108,9 +108,9 @@ DrainRecord read_drains(const std::string& name) {
       DrainedNode& node = record.nodes[words[1]];
       node.is_gone |= std::to_string(node.job) == words[2] && !node.heir.empty();
     }
-    if (words.size() == 4 && words[0] == "moved") {
-      record.with_old_places.insert({words[1], words[2]});
-      if (words[3] == directory) record.moved[words[1]] = words[2];
+    if (words.size() == 4 && words[0] == "moved" && words[3] == directory) {
+      record.holders[words[1]].insert({words[1], words[2]});
+      record.moved[words[1]] = words[2];
     }
     if (words.size() == 3 && words[0] == "replaced") replace_heir(record, words[1], words[2]);
     if (words.size() == 4 && (words[0] == "empty" || words[0] == "wanted"))
@@ -358,8 +358,14 @@ void note_replaced_heirs(const Heirs& successors) {
   append_drains(no_allocation, lines);
 }
 
-NodeNames hosts_with_old_places() {
-  return read_drains(no_allocation).with_old_places;
+NodeNames former_holders_of(const NodeNames& first_nodes) {
+  DrainRecord record = read_drains(no_allocation);
+  NodeNames former;
+  for (const auto& [place, holder] : record.moved) {
+    if (first_nodes.contains(holder)) former.merge(record.holders[place]);
+  }
+  for (const auto& [place, holder] : record.moved) former.erase(holder);
+  return former;
 }
 
 void note_gone_hosts(const protocol::AgentOptions& agents, JobId job,

@@ -43,9 +43,9 @@ void note_heirs_of_drained(const protocol::AgentOptions& agents,
 // Outside Slurm, after a job: by replaced machine, the one that has got its files.
 void note_replaced_heirs(const Heirs& successors);
 
-// Outside Slurm: those that have handed a place on, or taken one. Later jobs may have removed files
-// elsewhere that such a host still has.
-NodeNames hosts_with_old_places();
+// Outside Slurm: the hosts that had these nodes' places before them, and have none now. Later jobs
+// may have removed files that such a host still has.
+NodeNames former_holders_of(const NodeNames& first_nodes);
 
 // After `ferry recover --gone`.
 void note_gone_hosts(const protocol::AgentOptions& agents, JobId job,

@@ -163,8 +163,9 @@ void name_possible_heirs(const protocol::JobSpec& spec, const NodeNames& outside
                          protocol::home::Gather& question) {
   if (spec.agents.launcher == Launcher::ssh || spec.agents.launcher == Launcher::none) {
     if (!spec.first_nodes.empty()) question.heirs = possible_heirs({}, spec, outside);
-    const NodeNames old = hosts_with_old_places();
-    if (std::ranges::find_first_of(question.heirs, old) != question.heirs.end()) {
+    const NodeNames old = former_holders_of(first_nodes_of(spec));
+    const auto is_old = [&](const std::string& heir) { return old.contains(heir); };
+    if (!old.empty() && std::ranges::all_of(question.heirs, is_old)) {
       // Not a timeout: the earliest time, since an heir's files of any age may be the script's.
       question.allocation_began = Duration(1);
     }
