@@ -34,6 +34,16 @@ At 0.4.0, on a new machine with Linux 7.3, the tests of up to 8 CPU seconds ran 
 
 No rare failure showed, so one run of each short test is too little to find one. Of the tests that compute more, 140 on memory, files and moves ran starved but without delays, and passed. The other 400 or so are not yet shaken.
 
+## The second pass
+
+The 264 tests that were new in 0.5.0, or in a changed file, ran three times each. 87 runs skipped, most of them for want of four CPUs. Of the other 705, four failed.
+Three were `audit/slow-disk-misses-deadline`, which has a deadline of 10 s and ran at a load of 90. The other was a fault of a case, which compared two nodes' lines of output in order.
+
+## An overload on other CPUs
+
+Giving a whole run 24 CPUs of its own did not protect it. With about 300 runnable threads on the other eight, over 200 threads waited in the kernel, for the lock of the mount table and for that of the control groups. A starved thread holds such a lock for all CPUs.
+The run had done 3% of its tests after seven minutes, and seven had failed. So shake nothing beside a whole run, and distrust a timeout that falls together with others.
+
 ## Whole runs
 
 Each run of all stages since shaking began has a line here.
@@ -42,6 +52,9 @@ Each run of all stages since shaking began has a line here.
 |---|---|---|
 | 13e04573 | 32 cores, with all stages side by side and beside other work, at a load of 40 to 125 | Failed. `jobs` took 34 minutes, and 5 of its 4,408 tests failed |
 | a852895c | 32 quiet cores | Failed, and was stopped. The sanitizers had lost their directory, and five cases failed in [an overload at the start](test-queues.md#what-went-wrong), one through [a fault of ferry](bugs/own-child-keeps-node-on.md) |
+| 83fe6077 | 32 quiet cores | Failed after 32 minutes, in 1 of 4,445 tests: [two deliveries at once](bugs/two-deliveries-at-once.md) |
+| 87c54093 | 32 quiet cores, in a fresh clone | Failed after 37 minutes, in 1 of 4,445 tests: [an old fault of ferry](bugs/ldd-of-mpi-ends-job.md) |
+| 98eebb2f | 24 cores, beside an overload of the other 8 | Stopped. The sanitized builds and the format each had an error, and [the overload stalled the tests](#an-overload-on-other-cpus) |
 
 The failures of the first:
 
