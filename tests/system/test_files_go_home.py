@@ -248,8 +248,11 @@ print("after", flush=True)
 
 @pytest.mark.parametrize("age", ["tomorrow", "yesterday"])
 def test_a_file_that_has_changed_at_home_too_is_kept_beside_the_jobs(site, age):
-    site.drain_and_change()
+    site.launch("-n", 1, "--spares", 2)
+    site.job.drain("host0", "--to", "host1")
+    # This comes first, since it would otherwise race with the early copy of the rank's change.
     site.run("host0", f"printf edited >restart; printf edited >scrap; touch -d {age} restart")
+    site.ranks.must(0, CHANGE)
     ended = site.end()
     found = site.files("host0")
     (beside,) = (name for name in found if name.startswith("restart.ferry-"))
