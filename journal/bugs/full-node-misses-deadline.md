@@ -31,6 +31,8 @@ The sum is divided by at most four CPUs, and is no less than the slowest rank's.
 
 **Cost.** A drain with a deadline freezes that much earlier.
 
+**What went wrong.** The new forecast divided by the number of CPUs, which was zero if `sched_getaffinity` failed. `test_no_failing_call_harms_the_rank` showed the agent's death, and that number is now at least one.
+
 **Tests.** `scale/full-node-misses-deadline` counts the agent's faults for 48 ranks, which fell from 1,444 to 666 a rank. `scale/forecast-omits-threads-and-files` and `Cargo.CountsRanksThreadsAndOpenFiles` have the estimate, `Drain.WarnsAtOnceIfOnlyWhatItsRanksContainMakesItLate` has the warning, and `bench/full-node own-disks` times the freeze.
 
 **Found by.** An independent tester (a model).

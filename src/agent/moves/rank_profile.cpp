@@ -22,8 +22,9 @@ RankCounters read_rank_counters(int pid, const protocol::CounterAddresses& addre
   return counters;
 }
 
+// The kernel may not tell, and callers divide by this.
 std::uint32_t usable_cpu_count() {
-  return image::cpus_of(0).size();
+  return std::max<std::uint32_t>(image::cpus_of(0).size(), 1);
 }
 
 std::uint64_t cpus_digest() {
