@@ -21,6 +21,6 @@ site.n3.switch_off()
 job.rank(0, "echo 2 >result")
 job.end() == 0 or fail(f"set-up: {job.output()}")
 if site.n4.run("sh", "-c", "cd; cat .ssh/authorized_keys thesis/draft .profile")[0] != 0:
-    fail("the home on n4 has " + site.n4.must("ls", "-A", "/home/alice"))
+    fail("the home on n4 has " + site.n4.must("ls", "-A", "/home/alice", "/home/alice/.ssh"))
 ok()
 END
