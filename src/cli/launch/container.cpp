@@ -253,18 +253,6 @@ Result<Plan> plan_in_container(RunOptions options, const Plan& as_written) {
   return plan;
 }
 
-bool has_runtime_on_path(const protocol::Part& part) {
-  constexpr std::string_view name = "PATH=";
-  const auto path =
-      std::ranges::find_if(part.environment, [&](auto& entry) { return entry.starts_with(name); });
-  if (path == part.environment.end()) return false;
-  const auto directories = split(std::string_view(*path).substr(name.size()), ":");
-  return std::ranges::any_of(directories, [](const fs::path& directory) {
-    return access((directory / "apptainer").c_str(), X_OK) == 0 ||
-           access((directory / "singularity").c_str(), X_OK) == 0;
-  });
-}
-
 // A rank that starts a container of its own needs ferry's libraries in it. Apptainer complains if
 // it has both spellings of a variable with different values.
 void bind_installation(protocol::Part& part) {
@@ -282,17 +270,13 @@ void bind_installation(protocol::Part& part) {
 }  // namespace
 
 Plan with_agents_in_container(const RunOptions& options, Plan as_written) {
-  if (options.native) return as_written;
-  const bool names_container = std::ranges::any_of(as_written.spec.programs, starts_container);
-  if (names_container) {
-    Result<Plan> plan = plan_in_container(options, as_written);
-    if (plan) return std::move(*plan);
-    as_written.notes.push_back("no rank can move, since each starts a container of its own: " +
-                               plan.error().message);
-  }
-  for (protocol::Part& part : as_written.spec.parts) {
-    if (names_container || has_runtime_on_path(part)) bind_installation(part);  // for a wrapper
-  }
+  if (options.native || std::ranges::none_of(as_written.spec.programs, starts_container))
+    return as_written;
+  Result<Plan> plan = plan_in_container(options, as_written);
+  if (plan) return std::move(*plan);
+  as_written.notes.push_back("no rank can move, since each starts a container of its own: " +
+                             plan.error().message);
+  for (protocol::Part& part : as_written.spec.parts) bind_installation(part);
   return as_written;
 }
 

@@ -403,6 +403,8 @@ Result<> avoid_drained_hosts(Nodes& nodes) {
     if (heir != place) FERRY_TRY(check_has_one_heir(record, place));
     for (NodeNames seen; closed.contains(heir) && seen.insert(heir).second;) {
       FERRY_TRY(check_has_one_heir(record, heir));
+      // One that was drained as an idle spare still has the newest files.
+      if (closed.at(heir).empty() && heir != place) break;
       heir = closed.at(heir);
     }
     if (heir == place && record.moved.contains(place)) nodes.heirs_of_drained[place] = place;

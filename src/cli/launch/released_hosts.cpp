@@ -135,6 +135,7 @@ Heirs find_successors(const protocol::JobSpec& spec, const protocol::home::Store
   for (const protocol::NodeSpec& place : spec.nodes) {
     const std::string& first = protocol::borrow::first_machine_of(place);
     if (first.empty() || place.former.empty() ||
+        std::ranges::count(stores, first, &protocol::home::StoreEntry::first_node) == 0 ||
         std::ranges::count(owed, first, &protocol::home::StoreEntry::first_node) > 0)
       continue;
     const std::optional<NodeId> home = find_successor(spec, first, stores);

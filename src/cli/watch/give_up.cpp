@@ -84,10 +84,19 @@ Result<> record_departure(const protocol::JobSpec& spec, NodeId node) {
       [&](const auto&, const auto& role) { return role.on_departure(holder_on(spec, machine)); });
 }
 
-void record_successor(const protocol::JobSpec& spec, const std::string& role_name,
+// A node that has been handed back keeps its place for a while, but is no successor.
+void record_successor(protocol::JobSpec spec, const std::string& role_name,
                       std::optional<NodeId> leaving) {
+  if (spec.agents.launcher != Launcher::slurm) return;
+  const Result<RoleRecord> record = read_role_record(spec.agents.allocation);
+  if (!record) return say("{}", record.error().message);
+  for (protocol::NodeSpec& node : spec.nodes) {
+    if (node.role == role_name && node.allocation.empty() &&
+        record->last_role_of(node.name) == role_name)
+      node.vacate();
+  }
   const std::optional<NodeId> home = protocol::borrow::home_of(spec, role_name, leaving);
-  if (spec.agents.launcher != Launcher::slurm || !home) return;
+  if (!home) return;
   const protocol::NodeSpec& machine = spec.nodes[*home];
   const Result<> recorded = update_role_record(
       spec.agents.allocation, {machine.role},

@@ -59,7 +59,7 @@ Result<> examine_machines(const std::string& job, const std::vector<std::string>
 Result<> record_departure(const protocol::JobSpec& spec, NodeId node);
 // Names the machine to which the run would deliver the role's files, unless the record names one.
 // The run's end records that too.
-void record_successor(const protocol::JobSpec& spec, const std::string& role_name,
+void record_successor(protocol::JobSpec spec, const std::string& role_name,
                       std::optional<NodeId> leaving = {});
 
 }  // namespace ferry::cli

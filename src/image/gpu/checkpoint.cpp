@@ -67,7 +67,7 @@ struct Checkpoint::Work : Plan {
     constexpr std::uint64_t parts = 16;
     const Survey node = FERRY_TRY(survey_node({}));
     Needs now;
-    for (const int pid : host_pids) FERRY_TRY(add_process(now, node, pid, std::nullopt));
+    for (const int pid : host_pids) FERRY_TRY(add_process(now, node, pid, ""));  // only its use
     use->bytes = use->host_copy_bytes = now.bytes();
     if (now.bytes() <=
         std::max(needs.bytes(), std::min(free_host_bytes, needs.bytes() + needs.bytes() / parts)))

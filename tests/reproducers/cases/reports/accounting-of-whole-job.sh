@@ -30,9 +30,10 @@ must_see "RUNNING, COMPLETED" "for a job that stays whole"
 control && ok
 follow --script-partition=service --wrap 'mpirun ./model wait'
 must_see "RUNNING, COMPLETED" "with --script-partition"
-follow --wrap 'mpirun ./model wait'
+# Accounting tells a job's lines apart by their second, so the shrink must not share the submission's.
+follow --wrap 'sleep 2; mpirun ./model wait'
 of_split=$SEEN
 SBATCH=(sbatch)
-follow --wrap "until scontrol update JobId=\$SLURM_JOB_ID NodeList=\$SLURMD_NODENAME; do sleep 1; done; $pause"
+follow --wrap "sleep 2; until scontrol update JobId=\$SLURM_JOB_ID NodeList=\$SLURMD_NODENAME; do sleep 1; done; $pause"
 must_see "$of_split" "for a plain job that shrinks itself"
 ok
