@@ -25,3 +25,7 @@ A search for the same mistake found three more, of which the first was then show
 ## The privileged keeper
 
 The privileged keeper mounted a store by its path, with no comparison. [That is mended too](keeper-mounts-store-by-path.md).
+
+## A store that is held open
+
+The agent now holds an exposed store by a descriptor. A swap on the spare therefore no longer gives 125: the job's own files come home, and `dying/store-is-swapped-on-spare` checks them. That case then showed that the final removal went by name, and so emptied what the other user had put there. It now leaves a name alone that is not the held store's.

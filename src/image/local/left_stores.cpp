@@ -163,8 +163,13 @@ Result<> remove_stored_root(const StoredRoot& root) {
             : open_guarded(directory_of(root.directory), O_PATH | O_DIRECTORY).value_or(Fd());
   const std::string name = last_name_of(root.directory);
   if (store) FERRY_TRY(remove_tree(store->place.get(), "tree"));
+  // Whoever owns the directory above may have given that name to something else.
+  const auto named = status_at(above.get(), name);
+  const auto own = store ? status_at(store->place.get(), "") : std::nullopt;
+  const bool is_others = named && own && named->id != own->id;
   // A last look for early copies may just have been making a decoy.
-  if (above && !remove_tree(above.get(), name)) FERRY_TRY(remove_tree(above.get(), name));
+  if (above && !is_others && !remove_tree(above.get(), name))
+    FERRY_TRY(remove_tree(above.get(), name));
   FERRY_TRY(sync_files({root.directory}));  // or a loss of power would bring it back
   for (const std::string& path : root.record.made_directories) unlink_guarded(path, AT_REMOVEDIR);
   return {};
