@@ -30,7 +30,7 @@ BUGS = [
     ("no copy is kept for a node at risk", "src/protocol/home/store_life.cpp",
      "? StoreStage::kept : StoreStage::obsolete", "? StoreStage::obsolete : StoreStage::obsolete"),
     ("one rank that moves on makes a store obsolete", "src/protocol/home/store_table.cpp",
-     "count_departed(entry) == entry.ranks.size()", "count_departed(entry) > 0"),
+     "&& count_departed(entry) == entry.ranks.size()", "&& count_departed(entry) > 0"),
     ("the source takes the rank back after its own grant", "src/protocol/move/source_vote.cpp",
      "VoteState::abort_granted && !granted_", "VoteState::abort_granted"),
     ("the source aborts without asking the witness", "src/protocol/move/source_vote.cpp",
