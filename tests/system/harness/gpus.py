@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 import uuid
 from pathlib import Path
 
@@ -28,6 +29,7 @@ class NodeGpus:
         draft = self._directory / "draft"
         draft.write_text("\n".join([driver, *(f"{each} {name} {mebibytes} {mig:d}" for each in self.uuids[:count])]))
         draft.rename(self._directory / "gpus")
+        time.sleep(0.1)  # an agent keeps its last survey for gpu_survey_age_for_move
 
     def lose_first_gpu(self) -> None:
         (self._directory / "first_gpu.is_lost").touch()
