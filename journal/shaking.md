@@ -56,7 +56,7 @@ Each run of all stages since shaking began has a line here.
 | 87c54093 | 32 quiet cores, in a fresh clone | Failed after 37 minutes, in 1 of 4,445 tests: [an old fault of ferry](bugs/ldd-of-mpi-ends-job.md) |
 | 98eebb2f | 24 cores, beside an overload of the other 8 | Stopped. The sanitized builds and the format each had an error, and [the overload stalled the tests](#an-overload-on-other-cpus) |
 | a46bf200 | 28 cores, beside light work on the other 4 | Failed after 42 minutes, in 7 of 4,622 tests. Four were faults of changes that had just been merged, such as [a wrong successor](bugs/handed-back-node-is-its-own-successor.md). Two tests were out of date, and one case shrank a job within the second of its submission, after which Slurm's accounting showed only one line |
-| 6cbdb9d7 | 32 quiet cores | Failed. A test changed a stand-in GPU within the 50 ms for which an agent keeps its last survey |
+| 6cbdb9d7 | 32 quiet cores | Failed. A test changed a stand-in GPU within the 50 ms for which an agent keeps its last survey, and a case that had just been rewritten [missed a second safe outcome](bugs/return-follows-others-link.md#a-store-that-is-held-open) |
 
 The failures of the first:
 

@@ -28,4 +28,4 @@ The privileged keeper mounted a store by its path, with no comparison. [That is 
 
 ## A store that is held open
 
-The agent now holds an exposed store by a descriptor. A swap on the spare therefore no longer gives 125: the job's own files come home, and `dying/store-is-swapped-on-spare` checks them. That case then showed that the final removal went by name, and so emptied what the other user had put there. It now leaves a name alone that is not the held store's.
+The agent now holds an exposed store by a descriptor. After a swap on the spare the job's own files therefore come home, and `dying/store-is-swapped-on-spare` checks them. The status is 0, or, mostly under load, 125 with the name of a file in the renamed store, which is taken for stray output. That case then showed that the final removal went by name, and so emptied what the other user had put there. It now leaves a name alone that is not the held store's.

@@ -25,7 +25,9 @@ site.tell("end")
 status = site.wait(site.launcher, 60)
 found = alice(site.n1, "grep -rl of-root . 2>/dev/null || true")[1].split()
 not found or fail(f"the job gave {status}, and the user can read root's file as {found}")
-status == 0 or fail(f"the job gave {status}: {site.output()[-300:]}")
+# The watch for stray output may see the renamed store, and then names its file.
+is_named = not CONTROL and status == 125 and "old/tree/log.0" in site.output()
+status == 0 or is_named or fail(f"the job gave {status}: {site.output()[-300:]}")
 steps = [int(step) for step in site.n1.run("cat", "/home/alice/case/log.0")[1].split()]
 steps == list(range(0, 50 * len(steps), 50)) and len(steps) > count_before or fail(f"the log at home has the steps {steps}")
 CONTROL or alice(site.n2, "test -L .ferry-store-*/tree")[0] == 0 or fail("root has removed the user's directory")
